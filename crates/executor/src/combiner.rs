@@ -5,12 +5,13 @@ mod concatenation;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, BodyView, Leg, MAX_AMOUNT, ShardCount, ShardId};
 
-use crate::delta::{Delta, Key, collect_deltas, compute_netted_amounts, split_leg};
+use crate::delta::{Delta, DemandKind, Key, collect_deltas, compute_netted_amounts, split_leg};
 use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands, LimitDemand, WideAmounts};
 use crate::hash::{HashSeed, find_first_uses};
 use crate::message::{EntryOffsets, Messages};
 use crate::options::ExecutionOptions;
 use crate::priority::{Rank, Tier};
+use crate::release::held_changes::HeldChanges;
 use crate::sort::{convert_counts_to_offsets, sort_by_radix};
 use crate::worklist::{Position, Worklist};
 
@@ -52,6 +53,8 @@ pub struct CombinedDemands {
     pub links: Vec<DeltaLink>,
     /// The amounts of the links that are netted, or above `MAX_AMOUNT`.
     wide_links: Vec<[u128; 2]>,
+    /// Empty until the first grants arrive.
+    pub held_changes: HeldChanges,
 }
 
 impl CombinedDemands {
@@ -62,6 +65,13 @@ impl CombinedDemands {
             Some(index) => self.wide_links[index as usize],
             None => [link_amount.into(); 2],
         }
+    }
+
+    /// Returns the number of links by demand index.
+    fn count_links(&self) -> Vec<u32> {
+        let mut counts = vec![0; self.keys.len()];
+        self.links.iter().for_each(|link| counts[link.demand_index as usize] += 1);
+        counts
     }
 
     /// Returns the amounts by demand index. With netting, a demand is wide if it has a wide link, or
@@ -104,12 +114,21 @@ pub fn combine_deltas(
         link_deltas(worklist, payments, max_delta_count, options);
     number_demands(&mut keys, &mut links, options.seed);
     let layout = DemandLayout::new(&keys, options.shard_count);
-    let combined = CombinedDemands { layout, keys, links, wide_links };
+    let combined =
+        CombinedDemands { layout, keys, links, wide_links, held_changes: HeldChanges::default() };
     let (amounts, wide_amounts) = &combined.sum_links(options.has_netting());
     let DemandLayout { offsets: EntryOffsets { ends }, demand_indices: order, .. } =
         &combined.layout;
-    let messages =
-        Demands { keys: &combined.keys, amounts, wide_amounts, order, ends }.encode_messages();
+    let counts = options.has_counts().then(|| combined.count_links());
+    let messages = Demands {
+        keys: &combined.keys,
+        amounts,
+        counts: counts.as_deref(),
+        wide_amounts,
+        order,
+        ends,
+    }
+    .encode_messages();
     (combined, messages)
 }
 
@@ -230,7 +249,7 @@ fn net_links(
 }
 
 impl DemandLayout {
-    /// Orders the demands by destination, rank, asset and first use.
+    /// Orders the demands by destination, rank, kind, asset and first use.
     fn new(keys: &[DemandKey], shard_count: ShardCount) -> Self {
         let destinations: Vec<_> =
             keys.iter().map(|key| shard_count.get_account_shard(key.account)).collect();
@@ -280,15 +299,21 @@ impl DemandLayout {
     }
 }
 
-/// Returns the indices of `keys` by rank and asset. A first pass in one asset is already in order.
+/// Returns the indices of `keys` by rank, kind and asset. A first pass in one asset is already in order.
 fn sort_by_group(keys: &[DemandKey]) -> Vec<u32> {
+    const KIND_COUNT: u32 = DemandKind::ALL.len() as u32;
     let mut indices: Vec<u32> = (0..keys.len() as u32).collect();
     if !keys.is_sorted_by_key(|key| key.class.get_group()) {
-        sort_by_radix(&mut indices, u32::from(Rank::COUNT) << SORTED_ASSET_BIT_COUNT, |&index| {
-            let class = keys[index as usize].class;
-            u32::from(class.get_rank().0) << SORTED_ASSET_BIT_COUNT
-                | (class.get_asset().0 % (1 << SORTED_ASSET_BIT_COUNT))
-        });
+        sort_by_radix(
+            &mut indices,
+            (u32::from(Rank::COUNT) * KIND_COUNT) << SORTED_ASSET_BIT_COUNT,
+            |&index| {
+                let class = keys[index as usize].class;
+                (u32::from(class.get_rank().0) * KIND_COUNT + class.get_kind() as u32)
+                    << SORTED_ASSET_BIT_COUNT
+                    | (class.get_asset().0 % (1 << SORTED_ASSET_BIT_COUNT))
+            },
+        );
     }
     indices
 }

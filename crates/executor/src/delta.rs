@@ -25,31 +25,99 @@ impl Side {
     }
 }
 
-/// One of the two limits of a side, in the order of refusal reasons.
+/// Decides which limits a delta draws on, and what its commit does to the account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DemandKind {
+    /// Draws on every limit.
+    #[default]
+    Payment,
+    /// Draws on no daily or monthly limit.
+    Refund,
+    /// A debit that draws on every limit, but adds to `held` and leaves the balance.
+    Hold,
+    /// The debit of held funds. It draws on no limit, and only a debit freeze refuses it. Its amount
+    /// is ignored; see [`crate::release::held_changes`].
+    Capture,
+    /// Like `Capture`, but it only releases held funds, so no freeze refuses it.
+    Void,
+}
+
+impl DemandKind {
+    /// Indexed by the encoding.
+    pub const ALL: [Self; 5] = [Self::Payment, Self::Refund, Self::Hold, Self::Capture, Self::Void];
+
+    #[inline(always)]
+    pub fn counts_for_periods(self) -> bool {
+        matches!(self, Self::Payment | Self::Hold)
+    }
+
+    #[inline(always)]
+    pub fn settles_hold(self) -> bool {
+        matches!(self, Self::Capture | Self::Void)
+    }
+
+    /// Returns what a delta with the net and gross `amounts` takes from each [`Limit`].
+    #[inline(always)]
+    pub fn compute_limit_amounts(self, [net, gross]: [u128; 2]) -> [u128; Limit::COUNT] {
+        if self.counts_for_periods() { [net, gross, gross, 1] } else { [net, gross, 0, 0] }
+    }
+}
+
+/// One of the limits of a side, in the order of refusal reasons.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Limit {
     /// The distance to the floor or the ceiling. It bounds a payment's net amount.
     Headroom = 0,
-    /// The side's [`Cap`]. It bounds a payment's gross amount.
+    /// The cap per block. It bounds a payment's gross amount.
     Cap = 1,
+    /// The lower remainder of the daily and the monthly cap. It also bounds the gross amount.
+    PeriodCap = 2,
+    /// The remainder of the daily count limit.
+    PeriodCount = 3,
 }
 
 impl Limit {
-    pub const ALL: [Self; 2] = [Self::Headroom, Self::Cap];
+    pub const COUNT: usize = 4;
+    pub const ALL: [Self; Self::COUNT] =
+        [Self::Headroom, Self::Cap, Self::PeriodCap, Self::PeriodCount];
 
-    pub fn get_refusal_reason(self, side: Side, cap_kind: CapKind) -> RefusalReason {
+    pub fn get_refusal_reason(self, side: Side) -> RefusalReason {
         match (self, side) {
             (Self::Headroom, Side::Debit) => RefusalReason::InsufficientFunds,
             (Self::Headroom, Side::Credit) => RefusalReason::CeilingExceeded,
-            (Self::Cap, _) if cap_kind == CapKind::Period => RefusalReason::PeriodCapExceeded,
             (Self::Cap, Side::Debit) => RefusalReason::DebitCapExceeded,
             (Self::Cap, Side::Credit) => RefusalReason::CreditCapExceeded,
+            (Self::PeriodCap, _) => RefusalReason::PeriodCapExceeded,
+            (Self::PeriodCount, _) => RefusalReason::PeriodCountExceeded,
+        }
+    }
+
+    /// Returns what a limit other than `Headroom` allows in a block, if `account` has it. `account`
+    /// has the limits and the period usage at the start of that block.
+    #[inline(always)]
+    pub fn compute_cap(
+        self,
+        Account { limits, period_usage, .. }: &Account,
+        side: Side,
+    ) -> Option<u64> {
+        let (periods, side) = (&limits.periods, side as usize);
+        let compute_remainder = |index: usize| {
+            Some(periods.get_caps()[index]?.saturating_sub(period_usage.get_amounts()[index]))
+        };
+        match self {
+            Self::Headroom => None,
+            Self::Cap => [limits.debit_cap_per_block, limits.credit_cap_per_block][side],
+            Self::PeriodCap => match (compute_remainder(side), compute_remainder(side + 2)) {
+                (Some(day), Some(month)) => Some(day.min(month)),
+                (day, month) => day.or(month),
+            },
+            Self::PeriodCount => periods.get_count_limits()[side]
+                .map(|limit| limit.saturating_sub(period_usage.get_counts()[side]).into()),
         }
     }
 }
 
-/// The lowest of a side's cap per block and the remainders of its period caps. Every delta of a
-/// block reduces all of them equally, so the same one stays the lowest.
+/// The lower of a side's [`Limit::Cap`] and [`Limit::PeriodCap`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cap {
     None,
@@ -57,43 +125,15 @@ pub enum Cap {
     Period(u64),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CapKind {
-    #[default]
-    Block,
-    Period,
-}
-
 impl Cap {
-    /// `account` has the limits and the period usage at the start of the block.
     #[inline(always)]
-    pub fn compute(Account { limits, period_usage, .. }: &Account, side: Side) -> Self {
-        let periods = &limits.periods;
-        let (block_cap, period_caps) = match side {
-            Side::Debit => (
-                limits.debit_cap_per_block,
-                [
-                    (periods.debit_cap_per_day, period_usage.debited_this_day),
-                    (periods.debit_cap_per_month, period_usage.debited_this_month),
-                ],
-            ),
-            Side::Credit => (
-                limits.credit_cap_per_block,
-                [
-                    (periods.credit_cap_per_day, period_usage.credited_this_day),
-                    (periods.credit_cap_per_month, period_usage.credited_this_month),
-                ],
-            ),
-        };
-        let mut lowest = block_cap.map_or(Self::None, Self::Block);
-        for (cap, used_amount) in period_caps {
-            if let Some(amount) = cap.map(|cap| cap.saturating_sub(used_amount))
-                && lowest.get_amount().is_none_or(|lowest| amount <= lowest)
-            {
-                lowest = Self::Period(amount);
+    fn compute(account: &Account, side: Side) -> Self {
+        match (Limit::Cap.compute_cap(account, side), Limit::PeriodCap.compute_cap(account, side)) {
+            (Some(block), period) if period.is_none_or(|period| block < period) => {
+                Self::Block(block)
             }
+            (_, period) => period.map_or(Self::None, Self::Period),
         }
-        lowest
     }
 
     #[inline(always)]
@@ -104,8 +144,8 @@ impl Cap {
         }
     }
 
-    pub fn get_kind(self) -> CapKind {
-        if matches!(self, Self::Period(_)) { CapKind::Period } else { CapKind::Block }
+    fn get_limit(self) -> Limit {
+        if matches!(self, Self::Period(_)) { Limit::PeriodCap } else { Limit::Cap }
     }
 }
 
@@ -207,7 +247,7 @@ impl Allowance {
     pub fn compute(account: &Account, side: Side, used_amount: u128) -> Self {
         let (balance, limits) = (account.balance, &account.limits);
         let (is_frozen, low, high) = match side {
-            Side::Debit => (limits.debits_frozen, limits.floor, balance),
+            Side::Debit => (limits.debits_frozen, limits.floor, account.get_available()),
             Side::Credit => (limits.credits_frozen, balance, limits.ceiling),
         };
         if is_frozen {
@@ -239,10 +279,10 @@ impl Allowance {
             Self::AssetMismatch => Some(RefusalReason::AssetMismatch),
             Self::Frozen => Some(RefusalReason::AccountFrozen),
             Self::Available { headroom, .. } if delta.amount > headroom.into() => {
-                Some(Limit::Headroom.get_refusal_reason(side, CapKind::default()))
+                Some(Limit::Headroom.get_refusal_reason(side))
             }
             Self::Available { cap, .. } if delta.amount > self.get_amount().into() => {
-                Some(Limit::Cap.get_refusal_reason(side, cap.get_kind()))
+                Some(cap.get_limit().get_refusal_reason(side))
             }
             Self::Available { .. } => None,
         }

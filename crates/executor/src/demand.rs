@@ -1,19 +1,21 @@
 //! The demand message, the only one that carries bulk data.
 //!
 //! A message is a sequence of groups, and then an optional suffix: account operations in the first
-//! pass, and releases in later ones. A group holds demands of one rank and asset:
+//! pass, and releases in later ones. A group holds demands of one rank, asset and kind:
 //!
 //! | Part | Encoding |
 //! | --- | --- |
+//! | the kind, unless it is `Payment` | [`KIND_MARKER`], and one byte |
 //! | rank | one byte |
 //! | asset and account width | a varint of `asset << 3 \| (width - 1)` |
 //! | each demand's amount and flags | a varint of `amount << 2 \| side << 1 \| is_last_of_group` |
 //! | its account | `width` little-endian bytes |
 //! | if `amount` is 0, its smallest delta and `total - smallest` | varints |
 //! | or, for a wide demand, a varint 0 and its [`WideAmounts`] | postcard |
+//! | if `amount` is 0, from rules version 5 on, its number of deltas | a varint |
 //!
 //! With thousands of shards, a message has about two demands. So a group has a short header and
-//! no counts.
+//! no length.
 
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{
@@ -21,7 +23,7 @@ use mergeledger_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::delta::{Key, Limit, Side};
+use crate::delta::{DemandKind, Key, Limit, Side};
 use crate::inbox::{Inbox, Message};
 use crate::message::Messages;
 use crate::priority::{Rank, ShardOrder, Tier};
@@ -30,6 +32,9 @@ use mergeledger_protocol::varint::{MAX_VARINT_BYTES, decode_varint, load_word, w
 
 /// Replaces the rank byte before the suffix, which runs to the end of the message.
 pub const SUFFIX_MARKER: u8 = u8::MAX;
+
+/// Replaces the rank byte before the kind of a group.
+const KIND_MARKER: u8 = Rank::COUNT;
 
 /// Sizes buffers. A five-byte account ID and a small amount take about this much.
 const TYPICAL_DEMAND_BYTES: usize = 6;
@@ -45,7 +50,7 @@ const MAX_WIDE_AMOUNTS_BYTES: usize = 4 * 19;
 const WIDE_TOTAL_LIMIT: u128 = 1 << 100;
 
 /// Bounds what the encoder writes for one demand, with a group header.
-const MAX_DEMAND_BYTES: usize = 1 + WORD_BYTES + 4 * MAX_VARINT_BYTES + MAX_WIDE_AMOUNTS_BYTES;
+const MAX_DEMAND_BYTES: usize = 3 + WORD_BYTES + 5 * MAX_VARINT_BYTES + MAX_WIDE_AMOUNTS_BYTES;
 
 /// What one shard's deltas are combined by.
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,10 +114,10 @@ impl LimitDemand {
     }
 }
 
-/// Indexed by [`Limit`].
+/// For [`Limit::Headroom`] and [`Limit::Cap`].
 pub type WideAmounts = [LimitDemand; 2];
 
-/// A demand's rank, asset and side in one word.
+/// A demand's kind, rank, asset and side in one word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DemandClass(pub u64);
 
@@ -120,6 +125,18 @@ impl DemandClass {
     #[inline(always)]
     pub fn new(rank: Rank, asset: AssetId, side: Side) -> Self {
         Self(u64::from(rank.0) << 33 | u64::from(asset.0) << 1 | side as u64)
+    }
+
+    /// Requires a class of the kind `Payment`.
+    #[allow(dead_code)] // PENDING(holds)
+    #[inline(always)]
+    pub fn with_kind(self, kind: DemandKind) -> Self {
+        Self(self.0 | (kind as u64) << 41)
+    }
+
+    #[inline(always)]
+    pub fn get_kind(self) -> DemandKind {
+        DemandKind::ALL[(self.0 >> 41) as usize]
     }
 
     #[inline(always)]
@@ -137,7 +154,7 @@ impl DemandClass {
         Side::from_low_bit(self.0)
     }
 
-    /// Returns the rank and the asset, in 38 bits.
+    /// Returns the kind, the rank and the asset.
     #[inline(always)]
     pub fn get_group(self) -> u64 {
         self.0 >> 1
@@ -200,6 +217,8 @@ impl AccountOperation {
 pub struct Demands<'a> {
     pub keys: &'a [DemandKey],
     pub amounts: &'a [DemandAmounts],
+    /// The number of deltas of each demand. `None` under rules without counts.
+    pub counts: Option<&'a [u32]>,
     pub wide_amounts: &'a [WideAmounts],
     /// The indices of the demands, sorted by destination.
     pub order: &'a [u32],
@@ -255,8 +274,12 @@ impl Demands<'_> {
     ) -> usize {
         let (keys, amounts) = (self.keys, &self.amounts[..self.keys.len()]);
         let (class, output) = (keys[indices[0] as usize].class, reserve_output(bytes, offset));
-        output[0] = class.get_rank().0;
-        offset += write_varint(u64::from(class.get_asset().0) << 3 | (width as u64 - 1), output, 1);
+        let kind = class.get_kind();
+        output[..2].copy_from_slice(&[KIND_MARKER, kind as u8]);
+        let rank_offset = if kind == DemandKind::Payment { 0 } else { 2 };
+        output[rank_offset] = class.get_rank().0;
+        let header = u64::from(class.get_asset().0) << 3 | (width as u64 - 1);
+        offset += write_varint(header, output, rank_offset + 1);
         for (entry_count, &index) in (1..).zip(indices) {
             let DemandKey { account, class } = keys[index as usize];
             let amounts @ DemandAmounts { total, smallest } = amounts[index as usize];
@@ -271,7 +294,10 @@ impl Demands<'_> {
                 write_prefix(total)
             } else {
                 let length = write_prefix(0);
-                self.write_amounts(amounts, output, length)
+                let length = self.write_amounts(amounts, output, length);
+                let write_count =
+                    |counts: &[u32]| write_varint(counts[index as usize].into(), output, length);
+                self.counts.map_or(length, write_count)
             };
         }
         offset
@@ -314,8 +340,11 @@ pub struct ReceivedDemand {
     pub asset: AssetId,
     /// The demand's index in the message from `source`.
     pub entry_index: u32,
+    /// The number of deltas, or 1 under rules without counts.
+    pub count: u32,
     pub source: ShardId,
     pub side: Side,
+    pub kind: DemandKind,
 }
 
 /// The content of one step's demand messages.
@@ -341,6 +370,7 @@ impl<'a> ReceivedDemands<'a> {
         inbox: &'a Inbox,
         shard_count: ShardCount,
         order: ShardOrder,
+        has_counts: bool,
     ) -> Result<Self, DecodeError> {
         let mut received =
             Self { entry_counts: vec![0; shard_count.to_usize()], ..Self::default() };
@@ -350,13 +380,13 @@ impl<'a> ReceivedDemands<'a> {
             let later_length = input.len() - length;
             let mut entry_count = 0;
             while input.len() > later_length && input[0] != SUFFIX_MARKER {
-                let rank_count = received.ranks.len();
+                let (kind, rank_count) = (decode_kind(&mut input)?, received.ranks.len());
                 let rank = (received.ranks.get_mut(usize::from(input[0]))).ok_or_else(|| {
                     DecodeError::from_value("rank of a demand group", input[0], 0..rank_count)
                 })?;
                 input = decode_group(
                     rank,
-                    source,
+                    (source, kind, has_counts),
                     &mut entry_count,
                     &mut received.wide_amounts,
                     &input[1..],
@@ -388,18 +418,41 @@ impl<'a> ReceivedDemands<'a> {
     #[inline(always)]
     pub fn get_limit_demand(&self, demand: &ReceivedDemand, limit: Limit) -> LimitDemand {
         let DemandAmounts { total, smallest } = demand.amounts;
-        match demand.amounts.get_wide_index() {
-            Some(index) => self.wide_amounts[index][limit as usize],
-            None => LimitDemand { total: total.into(), smallest: smallest.into() },
+        match (limit, demand.amounts.get_wide_index()) {
+            (Limit::PeriodCap | Limit::PeriodCount, _) if !demand.kind.counts_for_periods() => {
+                LimitDemand::default()
+            }
+            (Limit::PeriodCount, _) => LimitDemand { total: demand.count.into(), smallest: 1 },
+            (_, Some(index)) => self.wide_amounts[index][usize::from(limit != Limit::Headroom)],
+            (_, None) => LimitDemand { total: total.into(), smallest: smallest.into() },
         }
     }
+}
+
+/// Takes the input at the start of a group, and leaves it at the rank byte.
+#[inline(always)]
+fn decode_kind(input: &mut &[u8]) -> Result<DemandKind, DecodeError> {
+    if input[0] != KIND_MARKER {
+        return Ok(DemandKind::Payment);
+    }
+    let &[_, kind, _, ..] = *input else { return Err(DecodeError::Truncated) };
+    *input = &input[2..];
+    DemandKind::ALL.get(usize::from(kind)).copied().ok_or_else(|| {
+        DecodeError::from_value("kind of a demand group", kind, 0..DemandKind::ALL.len())
+    })
+}
+
+#[inline(always)]
+pub fn decode_count(input: &mut &[u8], has_counts: bool) -> Result<u32, DecodeError> {
+    let count = if has_counts { decode_varint(input)? } else { 1 };
+    count.try_into().map_err(|_| DecodeError::from_value("delta count", count, 0..=u32::MAX))
 }
 
 /// Takes the input after the rank byte, and returns the input after the group.
 #[inline(always)]
 fn decode_group<'a>(
     demands: &mut Vec<ReceivedDemand>,
-    source: ShardId,
+    (source, kind, has_counts): (ShardId, DemandKind, bool),
     entry_count: &mut u32,
     wide_amounts: &mut Vec<WideAmounts>,
     mut input: &'a [u8],
@@ -414,12 +467,21 @@ fn decode_group<'a>(
         let word = decode_varint(&mut input)?;
         let account = AccountId(load_word(input) & account_mask);
         input = input.get(width..).ok_or(DecodeError::Truncated)?;
-        let amounts = match word >> 2 {
-            0 => decode_amounts(&mut input, wide_amounts)?,
-            amount => DemandAmounts { total: amount, smallest: amount },
+        let (amounts, count) = match word >> 2 {
+            0 => (decode_amounts(&mut input, wide_amounts)?, decode_count(&mut input, has_counts)?),
+            amount => (DemandAmounts { total: amount, smallest: amount }, 1),
         };
         let (side, entry_index) = (Side::from_low_bit(word >> 1), *entry_count);
-        demands.push(ReceivedDemand { account, amounts, asset, entry_index, source, side });
+        demands.push(ReceivedDemand {
+            account,
+            amounts,
+            asset,
+            entry_index,
+            count,
+            source,
+            side,
+            kind,
+        });
         *entry_count += 1;
         if word & 1 != 0 {
             return Ok(input);
@@ -484,18 +546,25 @@ mod tests {
         (any::<u64>(), 0..=64u32).prop_map(|(value, shift)| value.unbounded_shr(shift))
     }
 
-    fn generate_demand() -> impl Strategy<Value = (ShardId, DemandKey, DemandAmounts)> {
+    fn generate_demand() -> impl Strategy<Value = (ShardId, DemandKey, DemandAmounts, u32)> {
         let asset = prop_oneof![Just(1), any::<u32>()];
-        let class =
-            (Rank::COUNT - 3..Rank::COUNT, asset, 0..2u64).prop_map(|(rank, asset, side)| {
+        let class = (Rank::COUNT - 3..Rank::COUNT, asset, 0..2u64, 0..DemandKind::ALL.len())
+            .prop_map(|(rank, asset, side, kind)| {
                 DemandClass::new(Rank(rank), AssetId(asset), Side::from_low_bit(side))
+                    .with_kind(DemandKind::ALL[kind])
             });
         let excess = prop_oneof![Just(0), generate_word()];
-        (0..SHARD_COUNT, generate_word(), class, generate_word(), excess).prop_map(
-            |(destination, account, class, smallest, excess)| {
+        (0..SHARD_COUNT, generate_word(), class, generate_word(), excess, 2..u32::MAX).prop_map(
+            |(destination, account, class, smallest, excess, count)| {
                 let smallest = smallest.max(1);
                 let amounts = DemandAmounts { total: smallest.saturating_add(excess), smallest };
-                (ShardId(destination), DemandKey { account: AccountId(account), class }, amounts)
+                let count = if amounts.total == smallest { 1 } else { count };
+                (
+                    ShardId(destination),
+                    DemandKey { account: AccountId(account), class },
+                    amounts,
+                    count,
+                )
             },
         )
     }
@@ -504,21 +573,21 @@ mod tests {
         #[test]
         fn demands_round_trip(mut demands in prop::collection::vec(generate_demand(), 0..40)) {
             demands.sort_by_key(|demand| demand.0);
-            let (destinations, keys, amounts): (Vec<_>, Vec<_>, Vec<_>) =
+            let (destinations, keys, amounts, counts): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
                 demands.iter().copied().collect();
             let order = Vec::from_iter(0..keys.len() as u32);
             let ends = Vec::from_iter((0..SHARD_COUNT).map(|shard| destinations.partition_point(|it| it.0 <= shard) as u32));
-            let sent = Demands { keys: &keys, amounts: &amounts, wide_amounts: &[], order: &order, ends: &ends };
+            let sent = Demands { keys: &keys, amounts: &amounts, counts: Some(&counts), wide_amounts: &[], order: &order, ends: &ends };
             let outbox = Outbox::from_messages(sent.encode_messages());
             // The message for each destination is read as one from that source.
             let inbox = (0..SHARD_COUNT).map(|shard| outbox.get_message(ShardId(shard))).collect();
-            let received = ReceivedDemands::decode(&inbox, ShardCount(SHARD_COUNT), ShardOrder::ASCENDING)?;
+            let received = ReceivedDemands::decode(&inbox, ShardCount(SHARD_COUNT), ShardOrder::ASCENDING, true)?;
             let mut actual = Vec::new();
             for (rank, demands) in (0..).zip(&received.ranks) {
                 for demand @ &ReceivedDemand { account, .. } in demands {
-                    let class = DemandClass::new(Rank(rank), demand.asset, demand.side);
+                    let class = DemandClass::new(Rank(rank), demand.asset, demand.side).with_kind(demand.kind);
                     let amounts = demand.amounts;
-                    actual.push((demand.entry_index, (demand.source, DemandKey { account, class }, amounts)));
+                    actual.push((demand.entry_index, (demand.source, DemandKey { account, class }, amounts, demand.count)));
                 }
             }
             actual.sort_by_key(|&(entry_index, (source, ..))| (source, entry_index));

@@ -6,13 +6,14 @@
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{Account, RefusalReason, ShardId};
 
-use crate::delta::{Cap, CapKind, Limit, Side};
+use crate::delta::{DemandKind, Limit, Side};
 use crate::demand::{LimitDemand, ReceivedDemand, ReceivedDemands};
 use crate::message::{Budget, Grant, GrantRecord, MessagesBuilder, ShortGrant};
 use crate::options::ExecutionOptions;
 use crate::owner::{Owner, Target};
 use crate::sort::sort_by_radix;
 use crate::table::AccountTable;
+use crate::usage::UsedAmounts;
 
 type TargetedDemand<'a> = (Target, &'a ReceivedDemand);
 
@@ -33,16 +34,28 @@ pub fn reserve_demands<'a>(
     received: &'a ReceivedDemands,
     records: &mut MessagesBuilder,
 ) -> Vec<TargetedDemand<'a>> {
-    let mut usage_indices = Vec::new();
+    let (mut usage_indices, mut settlements) = (Vec::new(), Vec::new());
     let mut targets = Vec::with_capacity(received.get_demand_count());
     owner.reserve_demands(table, received, |demand, target, remaining| {
         let total = received.get_limit_demand(demand, Limit::Cap).total;
         if total > remaining.into() {
-            handle_excess(demand, target, &mut usage_indices, records);
+            handle_excess(demand, target, &mut usage_indices, &mut settlements, records);
+            if demand.kind.settles_hold() {
+                // It reserves nothing, and takes no part in a division.
+                targets.push(Target::ACCOUNT_NOT_FOUND);
+                return 0;
+            }
         }
         targets.push(target);
         total
     });
+    for (target, demand) in settlements {
+        let account = owner.get_usage(table, target.get_usage_index()).0;
+        if let Some(grant) = find_settlement_grant(&account, demand.kind) {
+            push_grant(records, &demand, grant);
+            owner.count_exceptions(target, 1);
+        }
+    }
     if usage_indices.is_empty() {
         return Vec::new();
     }
@@ -65,14 +78,25 @@ fn handle_excess(
     demand: &ReceivedDemand,
     target: Target,
     usage_indices: &mut Vec<usize>,
+    settlements: &mut Vec<(Target, ReceivedDemand)>,
     records: &mut MessagesBuilder,
 ) {
     let reason = match target {
         Target::ACCOUNT_NOT_FOUND => RefusalReason::AccountNotFound,
         Target::ASSET_MISMATCH => RefusalReason::AssetMismatch,
+        _ if demand.kind.settles_hold() => return settlements.push((target, *demand)),
         _ => return usage_indices.push(target.get_usage_index()),
     };
     push_grant(records, demand, Grant::Refused(reason));
+}
+
+/// Returns the record for a `Capture` or `Void` demand, if it needs one.
+fn find_settlement_grant(account: &Account, kind: DemandKind) -> Option<Grant> {
+    if kind == DemandKind::Capture && account.limits.debits_frozen {
+        return Some(Grant::Refused(RefusalReason::AccountFrozen));
+    }
+    let starts = account.period_usage.compute_debit_starts(&account.limits.periods);
+    (starts != [None; 2]).then_some(Grant::Settled(starts))
 }
 
 /// Returns the renewals in priority order. They are reserved already.
@@ -93,28 +117,13 @@ pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(),
     owner.prefetch_accounts(table, &owner.divided_usage_indices);
     let is_valid = owner.divided_usage_indices.iter().all(|&usage_index| {
         let (account, used_amounts) = owner.get_usage(table, usage_index);
-        compute_unused_allowances(&account, used_amounts)
+        Side::ALL
+            .map(|side| used_amounts.compute_unused_allowances(&account, side))
             .as_flattened()
             .iter()
             .all(|&amount| amount >= 0)
     });
     is_valid.then_some(()).ok_or(EXCEEDED_ALLOWANCE)
-}
-
-/// Returns what each side and limit allows after commits of the gross `used_amounts`.
-fn compute_unused_allowances(account: &Account, used_amounts: [u128; 2]) -> [[i128; 2]; 2] {
-    let ([debits, credits], limits) = (used_amounts.map(u128::cast_signed), &account.limits);
-    let balance = i128::from(account.balance) + credits - debits;
-    let get_cap = |side, is_frozen| match Cap::compute(account, side) {
-        _ if is_frozen => 0,
-        cap => cap.get_amount().map_or(i128::MAX, i128::from),
-    };
-    let debit_cap = get_cap(Side::Debit, limits.debits_frozen);
-    let credit_cap = get_cap(Side::Credit, limits.credits_frozen);
-    [
-        [balance - i128::from(limits.floor), debit_cap - debits],
-        [i128::from(limits.ceiling) - balance, credit_cap - credits],
-    ]
 }
 
 /// Divides one account at a time, and reuses its buffers.
@@ -135,8 +144,9 @@ pub struct Division<'a> {
 struct Share {
     source: ShardId,
     /// By side and limit, over all ranks.
-    totals: [[u128; 2]; 2],
-    budget: Budget,
+    totals: [[u128; Limit::COUNT]; 2],
+    /// By side and limit. `None` grants the whole demand.
+    short_grants: [[Option<ShortGrant>; Limit::COUNT]; 2],
     /// By side, the entry of the last record. The renewals of one entry need only one.
     answered_entries: [Option<u32>; 2],
     /// For the limit that is being divided.
@@ -186,38 +196,40 @@ impl<'a> Division<'a> {
     fn divide_account(
         &mut self,
         account: &Account,
-        mut used_amounts: [u128; 2],
+        mut used_amounts: UsedAmounts,
         demands: &[TargetedDemand<'a>],
     ) -> Result<(), DecodeError> {
         self.shares.clear();
         self.entries.clear();
-        let mut totals = [[0; 2]; 2];
+        let mut totals = [[0; Limit::COUNT]; 2];
         for &(_, demand) in demands {
             let side = demand.side as usize;
             let amounts =
                 Limit::ALL.map(|limit| self.received.get_limit_demand(demand, limit).total);
-            used_amounts[side] = (used_amounts[side].checked_sub(amounts[Limit::Cap as usize]))
-                .ok_or_else(|| {
-                    DecodeError::from_value(
-                        "renewed amount",
-                        amounts[Limit::Cap as usize],
-                        0..=used_amounts[side],
-                    )
-                })?;
+            let (amount, gross) = (amounts[Limit::Cap as usize], &mut used_amounts.gross[side]);
+            *gross = (gross.checked_sub(amount))
+                .ok_or_else(|| DecodeError::from_value("renewed amount", amount, 0..=*gross))?;
+            (used_amounts.extension.subtract_deltas(
+                demand.kind,
+                demand.side,
+                amount,
+                demand.count,
+            ))
+            .ok_or(DecodeError::Malformed("a renewal exceeds its reservation"))?;
             if [account.limits.debits_frozen, account.limits.credits_frozen][side] {
                 push_grant(self.records, demand, Grant::Refused(RefusalReason::AccountFrozen));
                 continue;
             }
             for totals in [&mut totals[side], &mut self.add_entry(demand).totals[side]] {
-                *totals = [totals[0] + amounts[0], totals[1] + amounts[1]];
+                totals.iter_mut().zip(amounts).for_each(|(total, amount)| *total += amount);
             }
         }
-        let (allowances, mut is_limited) =
-            (compute_unused_allowances(account, used_amounts), false);
+        let mut is_limited = false;
         for side in Side::ALL {
+            let allowances = used_amounts.compute_unused_allowances(account, side);
             for limit in Limit::ALL {
-                let allowance = u128::try_from(allowances[side as usize][limit as usize])
-                    .map_err(|_| EXCEEDED_ALLOWANCE)?;
+                let allowance =
+                    u128::try_from(allowances[limit as usize]).map_err(|_| EXCEEDED_ALLOWANCE)?;
                 if totals[side as usize][limit as usize] > allowance {
                     self.divide_limit(side, limit, allowance);
                     is_limited = true;
@@ -225,28 +237,29 @@ impl<'a> Division<'a> {
             }
         }
         if is_limited {
-            self.push_budgets(account);
+            self.push_budgets();
         }
         Ok(())
     }
 
-    fn push_budgets(&mut self, account: &Account) {
-        let cap_kinds = Side::ALL.map(|side| Cap::compute(account, side).get_kind());
+    fn push_budgets(&mut self) {
         for &(share_index, demand) in &self.entries {
-            let Share { budget, answered_entries, .. } = &mut self.shares[share_index];
+            let Share { short_grants, answered_entries, .. } = &mut self.shares[share_index];
             let is_budget_sent = answered_entries.iter().any(Option::is_some);
             let last_entry = answered_entries[demand.side as usize].replace(demand.entry_index);
-            let grant = match *budget {
+            let budget: Budget = short_grants.map(|[headroom, cap, ..]| [headroom, cap]);
+            let period_budget: Budget = short_grants.map(|[.., cap, count]| [cap, count]);
+            let has_period_grant = period_budget.as_flattened().iter().any(Option::is_some);
+            let grant = match budget {
                 _ if last_entry == Some(demand.entry_index) => continue,
+                _ if has_period_grant && is_budget_sent => Grant::Shared,
+                _ if has_period_grant => Grant::PeriodLimited(budget, period_budget),
                 [[None, None], [None, None]] if self.has_renewals && self.is_first_pass => {
                     Grant::Full
                 }
                 [[None, None], [None, None]] => continue,
                 _ if is_budget_sent => Grant::Shared,
                 [[Some(grant), None], [None, None]] if self.has_renewals => Grant::Floor(grant),
-                budget if cap_kinds.contains(&CapKind::Period) => {
-                    Grant::PeriodLimited(budget, cap_kinds)
-                }
                 budget => Grant::Limited(budget),
             };
             push_grant(self.records, demand, grant);
@@ -281,7 +294,7 @@ impl<'a> Division<'a> {
         let unused_allowance = allowance.try_into().expect("no demand exceeds an absent cap");
         for share in self.shares.iter_mut().filter(|share| share.granted_amount < get_total(share))
         {
-            share.budget[side as usize][limit as usize] =
+            share.short_grants[side as usize][limit as usize] =
                 Some(ShortGrant { amount: share.granted_amount as u64, unused_allowance });
         }
     }

@@ -7,8 +7,8 @@
 //! | created accounts, with balance 0 | as in a checkpoint |
 //! | new limits, by ascending account index | postcard |
 //! | balance changes, by ascending account index | their count; columns of index and difference |
-//! | checksum of the changed accounts' IDs, new balances and new period usage | 8 bytes |
-//! | changes of period usage, if any | see [`crate::period_changes`] |
+//! | checksum of the changed accounts' IDs, new balances, held amounts and period usage | 8 bytes |
+//! | changes of held amounts and period usage, if any | see [`crate::period_changes`] |
 //! | digest: XXH3-128 of all the above | 16 bytes |
 //!
 //! Differences are shorter than balances. The checksum still makes the digest depend on balances,

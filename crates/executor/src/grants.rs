@@ -3,10 +3,11 @@
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::RefusalReason;
 
-use crate::delta::{CapKind, Limit, Side};
+use crate::delta::{Limit, Side};
 use crate::inbox::Inbox;
 use crate::message::{Budget, Grant};
 use crate::priority::Tier;
+use crate::release::held_changes::DebitStarts;
 use crate::requester::Requester;
 use crate::table::prefetch_value;
 use crate::worklist::{Disposition, Position};
@@ -54,24 +55,37 @@ impl LimitedDemands {
 pub enum RefusalRule {
     Always(RefusalReason),
     /// By limit, the unused allowance if the grant is short.
-    Above([Option<u64>; 2], CapKind),
+    Above([Option<u64>; Limit::COUNT]),
 }
 
 impl RefusalRule {
-    /// Returns the tier of a delta with the net and gross `amounts`, or why it is refused.
+    /// Returns the tier of a delta that takes `amounts` from the limits, or why it is refused.
     #[inline(always)]
-    pub fn compute_tier(self, side: Side, amounts: [u128; 2]) -> Result<Tier, RefusalReason> {
-        let (unused_allowances, cap_kind) = match self {
-            Self::Always(reason) => return Err(reason),
-            Self::Above(unused_allowances, cap_kind) => (unused_allowances, cap_kind),
+    pub fn compute_tier(
+        &self,
+        side: Side,
+        amounts: [u128; Limit::COUNT],
+    ) -> Result<Tier, RefusalReason> {
+        let unused_allowances = match self {
+            &Self::Always(reason) => return Err(reason),
+            Self::Above(unused_allowances) => unused_allowances,
         };
         Limit::ALL.into_iter().try_fold(Tier::FIRST, |tier, limit| {
             let amount = amounts[limit as usize];
             match unused_allowances[limit as usize] {
                 Some(unused) if amount > unused.into() => {
-                    Err(limit.get_refusal_reason(side, cap_kind))
+                    // If the delta exceeds both caps, the reason names the lower one.
+                    let is_period_cap_lower = limit == Limit::Cap
+                        && amounts[Limit::PeriodCap as usize] > 0
+                        && unused_allowances[Limit::PeriodCap as usize]
+                            .is_some_and(|it| it <= unused);
+                    Err(if is_period_cap_lower { Limit::PeriodCap } else { limit }
+                        .get_refusal_reason(side))
                 }
-                Some(unused) if amount > 0 => Ok(tier.max(Tier::from_share(amount as u64, unused))),
+                // Every delta has the same count, so a count orders nothing.
+                Some(unused) if amount > 0 && limit != Limit::PeriodCount => {
+                    Ok(tier.max(Tier::from_share(amount as u64, unused)))
+                }
                 _ => Ok(tier),
             }
         })
@@ -83,11 +97,13 @@ pub struct Grants {
     /// By number in [`LimitedDemands`], the grant index of its budget's debit side.
     pub first_indices: Vec<u32>,
     /// By grant index and limit, what the shard can still commit.
-    pub amounts: Vec<[u128; 2]>,
+    pub amounts: Vec<[u128; Limit::COUNT]>,
     /// By grant index.
     pub refusal_rules: Vec<RefusalRule>,
     /// The grant indices whose ceiling has a short grant.
     pub ceiling_indices: Vec<usize>,
+    /// With their demand indices.
+    pub debit_starts: Vec<(u32, DebitStarts)>,
 }
 
 impl Grants {
@@ -105,6 +121,7 @@ impl Grants {
             amounts: Vec::with_capacity(capacity),
             refusal_rules: Vec::with_capacity(capacity),
             ceiling_indices: Vec::new(),
+            debit_starts: Vec::new(),
         };
         grants.push_budget(Budget::default(), Default::default());
         let keys = &requester.demands.keys;
@@ -115,17 +132,21 @@ impl Grants {
         let mut last_budget = None;
         requester.visit_grants(inbox, dispositions, |demand_index, grant| {
             prefetch_value(&keys[demand_index as usize]);
-            let mut push_budget = |budget, cap_kinds| {
-                last_budget.insert((demand_index, grants.push_budget(budget, cap_kinds))).1
+            let mut push_budget = |budget, period_budget| {
+                last_budget.insert((demand_index, grants.push_budget(budget, period_budget))).1
             };
             let first_index = match grant {
                 Grant::Limited(budget) => push_budget(budget, Default::default()),
-                Grant::PeriodLimited(budget, cap_kinds) => push_budget(budget, cap_kinds),
+                Grant::PeriodLimited(budget, period_budget) => push_budget(budget, period_budget),
                 Grant::Floor(grant) => {
                     push_budget([[Some(grant), None], [None; 2]], Default::default())
                 }
                 Grant::Refused(reason) => grants.push_refusal(reason),
                 Grant::Full => 0,
+                Grant::Settled(starts) => {
+                    grants.debit_starts.push((demand_index, starts));
+                    return Ok(());
+                }
                 Grant::Shared => {
                     let budget =
                         last_budget.filter(|last| get_account(last.0) == get_account(demand_index));
@@ -146,12 +167,13 @@ impl Grants {
     }
 
     #[inline(always)]
-    fn push_budget(&mut self, budget: Budget, cap_kinds: [CapKind; 2]) -> u32 {
+    fn push_budget(&mut self, budget: Budget, period_budget: Budget) -> u32 {
         let first_index = self.amounts.len();
-        for (grants, cap_kind) in budget.into_iter().zip(cap_kinds) {
+        for ([headroom, cap], [period_cap, period_count]) in budget.into_iter().zip(period_budget) {
+            let grants = [headroom, cap, period_cap, period_count];
             self.amounts.push(grants.map(|it| it.map_or(FULL_GRANT, |it| it.amount.into())));
             let unused_allowances = grants.map(|grant| Some(grant?.unused_allowance));
-            self.refusal_rules.push(RefusalRule::Above(unused_allowances, cap_kind));
+            self.refusal_rules.push(RefusalRule::Above(unused_allowances));
         }
         if budget[Side::Credit as usize][Limit::Headroom as usize].is_some() {
             self.ceiling_indices.push(first_index + Side::Credit as usize);
@@ -162,7 +184,7 @@ impl Grants {
     /// No delta fits these grants, because a gross amount is positive.
     fn push_refusal(&mut self, reason: RefusalReason) -> u32 {
         let first_index = self.amounts.len();
-        self.amounts.extend([[0; 2]; 2]);
+        self.amounts.extend([[0; Limit::COUNT]; 2]);
         self.refusal_rules.extend([RefusalRule::Always(reason); 2]);
         first_index as u32
     }

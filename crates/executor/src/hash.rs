@@ -1,6 +1,8 @@
 //! The multiplicative hash behind the crate's tables and checksums.
 
-use mergeledger_types::{Account, PeriodLimits, PeriodUsage};
+use mergeledger_types::{Account, PeriodLimits};
+
+use crate::period_changes::Counters;
 
 const SLOTS_PER_USE: usize = 2;
 
@@ -26,7 +28,7 @@ pub fn chain_word(checksum: u64, word: u64) -> u64 {
 
 #[inline(always)]
 pub fn hash_account(
-    &Account { id, asset, balance, limits, reference, period_usage, .. }: &Account,
+    account @ &Account { id, asset, balance, limits, reference, .. }: &Account,
 ) -> u64 {
     let flags = [
         limits.debits_frozen,
@@ -46,7 +48,7 @@ pub fn hash_account(
         u64::from(asset.0) << 32 | u64::from(u32::from_le_bytes(flags.map(u8::from))),
     ];
     let period_hash =
-        hash_period_limits(&limits.periods).wrapping_add(hash_period_usage(&period_usage));
+        hash_period_limits(&limits.periods).wrapping_add(hash_counters(&account.into()));
     let hash = words.into_iter().fold(1, chain_word);
     hash.wrapping_add((hash | 1).wrapping_mul(period_hash))
 }
@@ -57,20 +59,24 @@ fn hash_period_limits(limits: &PeriodLimits) -> u64 {
     let caps = limits.get_caps();
     let flags = u32::from_le_bytes(caps.map(|cap| cap.is_some().into()));
     let first_word = u64::from(limits.utc_offset_seconds.cast_unsigned()) << 32 | u64::from(flags);
-    chain_word(0, sum_weighted_words(first_word, caps.map(Option::unwrap_or_default)))
+    let count_words =
+        limits.get_count_limits().map(|limit| limit.map_or(0, |it| u64::from(it) + 1));
+    let words =
+        [first_word].into_iter().chain(caps.map(Option::unwrap_or_default)).chain(count_words);
+    chain_word(0, sum_weighted_words(words))
 }
 
-/// Returns 0 for the default usage.
+/// Returns 0 for the default counters.
 #[inline(always)]
-pub fn hash_period_usage(usage: &PeriodUsage) -> u64 {
-    sum_weighted_words(usage.day.cast_unsigned().into(), usage.get_amounts())
+pub fn hash_counters(counters: &Counters) -> u64 {
+    sum_weighted_words(counters.to_words())
 }
 
 /// The weights are odd, so every change of one word changes the sum.
 #[inline(always)]
-fn sum_weighted_words(first_word: u64, words: [u64; 4]) -> u64 {
+fn sum_weighted_words(words: impl IntoIterator<Item = u64>) -> u64 {
     let add_word = |sum: u64, word: u64| sum.wrapping_add(word).wrapping_mul(0xD6E8_FEB8_6659_FD93);
-    words.into_iter().fold(add_word(0, first_word), add_word)
+    words.into_iter().fold(0, add_word)
 }
 
 /// Hashes a key of two words. The second multiplication spreads keys in arithmetic progression.

@@ -2,64 +2,84 @@
 //!
 //! A bug in the merge rule has equal digests on all replicas, so this check shares no code with it.
 
-use mergeledger_types::{Account, AccountId, Limits, PeriodUsage};
+use mergeledger_types::Account;
 
 use crate::table::Record;
+use crate::usage::{UsageExtension, UsedAmounts};
 
-/// Returns the change of a balance modulo 2^64, given a block's gross debits and credits.
+/// Returns the change of a balance modulo 2^64, given a block's gross debits and credits. Requires an
+/// account whose only limit is its floor, and that has no held funds before or after.
 ///
 /// # Panics
-/// If the new balance, `debits` or `credits` breaks one of `limits`.
+/// If the new balance is below the floor, or overflows.
 #[inline(always)]
-pub fn compute_checked_difference(
-    record: &Record,
-    limits: &Limits,
-    [debits, credits]: [u128; 2],
-) -> i64 {
+pub fn compute_checked_difference(record: &Record, [debits, credits]: [u128; 2]) -> i64 {
     let difference = credits.cast_signed() - debits.cast_signed();
-    let balance = i128::from(record.balance) + difference;
-    let is_within_cap = |amount, cap: Option<u64>, is_frozen| {
-        amount <= if is_frozen { 0 } else { cap.map_or(u128::MAX, u128::from) }
-    };
-    let is_valid = (limits.floor.into()..=limits.ceiling.into()).contains(&balance)
-        & is_within_cap(debits, limits.debit_cap_per_block, limits.debits_frozen)
-        & is_within_cap(credits, limits.credit_cap_per_block, limits.credits_frozen);
-    if !is_valid {
-        report_violation(record, *limits, debits, credits);
+    if !(record.floor.into()..=i64::MAX.into()).contains(&(i128::from(record.balance) + difference))
+    {
+        report_plain_violation(record, debits, credits);
     }
     difference as i64
 }
 
-/// Returns the period usage of `account` after a block's gross debits and credits. `account` has the
-/// limits and the usage at the start of that block.
+/// Returns `account` after a block. It has the limits and the period usage at the start of that block.
 ///
 /// # Panics
-/// If an amount rises above its cap.
+/// If the block breaks one of its limits, or settles more than it holds.
 #[inline(always)]
-pub fn compute_checked_usage(account: &Account, gross_amounts: [u128; 2]) -> PeriodUsage {
-    let mut amounts = account.period_usage.get_amounts();
-    let caps = account.limits.periods.get_caps();
-    for index in 0..caps.len() {
-        let Some(cap) = caps[index] else { continue };
-        let (id, amount) = (account.id, u128::from(amounts[index]) + gross_amounts[index % 2]);
-        if amount > cap.max(amounts[index]).into() {
-            report_excess_usage(id, amount, cap);
-        }
-        amounts[index] = amount as u64;
+pub fn compute_checked_account(account: &Account, used_amounts: &UsedAmounts) -> Account {
+    let (limits, usage) = (&account.limits, &account.period_usage);
+    let UsedAmounts { gross: gross @ [debits, credits], ref extension } = *used_amounts;
+    let UsageExtension { exempt_amounts, placed_amount, held_change, .. } = *extension;
+    let [captured, released] = [held_change.captured, held_change.released].map(i128::from);
+    let balance = i128::from(account.balance) + (credits + placed_amount).cast_signed()
+        - debits.cast_signed()
+        - captured;
+    let held = i128::from(account.held) + placed_amount.cast_signed() - captured - released;
+    let is_within_cap = |amount, cap: Option<u64>, is_frozen| {
+        amount <= if is_frozen { 0 } else { cap.map_or(u128::MAX, u128::from) }
+    };
+    let mut is_valid = (held >= 0)
+        & (balance - held >= limits.floor.into())
+        & (balance <= limits.ceiling.into())
+        & !(limits.debits_frozen & (captured > 0))
+        & is_within_cap(debits, limits.debit_cap_per_block, limits.debits_frozen)
+        & is_within_cap(credits, limits.credit_cap_per_block, limits.credits_frozen);
+    // A usage above a lowered limit is valid for as long as it does not rise.
+    let mut add_usage = |limit: Option<u64>, old: u64, increase: u128| {
+        let Some(limit) = limit else { return old };
+        is_valid &= increase <= limit.saturating_sub(old).into();
+        old.wrapping_add(increase as u64)
+    };
+    let (caps, mut amounts) = (limits.periods.get_caps(), usage.get_amounts());
+    for (index, amount) in amounts.iter_mut().enumerate() {
+        let (side, period) = (index % 2, index / 2);
+        let restored = if side == 0 { held_change.restored[period] } else { 0 };
+        *amount = add_usage(caps[index], *amount, gross[side] - exempt_amounts[side])
+            .saturating_sub(restored);
     }
-    PeriodUsage::new(account.period_usage.day, amounts)
+    let (count_limits, mut counts) = (limits.periods.get_count_limits(), usage.get_counts());
+    for (side, count) in counts.iter_mut().enumerate() {
+        let increase = extension.counts[side].unwrap_or(0).into();
+        *count = add_usage(count_limits[side].map(u64::from), (*count).into(), increase) as u32;
+    }
+    if !is_valid {
+        report_violation(*account, used_amounts);
+    }
+    let period_usage = usage.with_amounts(amounts).with_counts(counts);
+    Account { balance: balance as i64, held: held as u64, period_usage, ..*account }
 }
 
 #[cold]
-fn report_excess_usage(account: AccountId, amount: u128, cap: u64) -> ! {
-    panic!("period usage {amount} of account {account} exceeds its cap {cap}")
+fn report_violation(account: Account, used_amounts: &UsedAmounts) -> ! {
+    panic!("{used_amounts:?} break the limits of {account:?}")
 }
 
 #[cold]
-fn report_violation(record: &Record, limits: Limits, debits: u128, credits: u128) -> ! {
+fn report_plain_violation(record: &Record, debits: u128, credits: u128) -> ! {
     panic!(
-        "debits {debits} and credits {credits} of account {} with balance {} break {limits:?}",
-        record.id, record.balance
+        "debits {debits} and credits {credits} of account {} with balance {} and floor {} are out of range",
+        record.id, record.balance, record.floor
     )
 }
 
@@ -67,23 +87,57 @@ fn report_violation(record: &Record, limits: Limits, debits: u128, credits: u128
 mod tests {
     use std::panic::catch_unwind;
 
-    use mergeledger_types::{AssetId, PeriodLimits};
+    use mergeledger_types::{AccountId, AssetId, Limits, PeriodLimits, PeriodUsage};
 
     use super::*;
+    use crate::release::held_changes::HeldChange;
+
+    fn create_account(limits: Limits) -> Account {
+        Account::new(AccountId(7), AssetId(1), 10, limits)
+    }
+
+    fn create_amounts(gross: [u128; 2]) -> UsedAmounts {
+        UsedAmounts { gross, ..UsedAmounts::default() }
+    }
+
+    #[track_caller]
+    fn assert_violation(account: &Account, used_amounts: &UsedAmounts) {
+        let result = catch_unwind(|| compute_checked_account(account, used_amounts));
+        assert!(result.is_err(), "{used_amounts:?} is accepted for {account:?}");
+    }
 
     #[test]
     fn usage_that_rises_above_a_period_cap_panics() {
         for (index, cap, max_amount) in (0..4).flat_map(|index| [(index, 9, 2u64), (index, 5, 0)]) {
             let caps = std::array::from_fn(|cap_index| (cap_index == index).then_some(cap));
-            let limits = Limits { periods: PeriodLimits::new(caps, 0), ..Limits::default() };
-            let mut account = Account::new(AccountId(7), AssetId(1), 0, limits);
+            let periods = PeriodLimits::new(caps, 0);
+            let mut account = create_account(Limits { floor: -100, periods, ..Limits::default() });
             account.period_usage = PeriodUsage::new(3, caps.map(|cap| cap.map_or(0, |_| 7)));
-            let mut amounts = [100; 2];
-            amounts[index % 2] = max_amount.into();
+            let mut amounts = create_amounts([100; 2]);
+            amounts.gross[index % 2] = max_amount.into();
             let expected = PeriodUsage::new(3, caps.map(|cap| cap.map_or(0, |_| 7 + max_amount)));
-            assert_eq!(compute_checked_usage(&account, amounts), expected);
-            amounts[index % 2] += 1;
-            assert!(catch_unwind(|| compute_checked_usage(&account, amounts)).is_err());
+            assert_eq!(compute_checked_account(&account, &amounts).period_usage, expected);
+            amounts.gross[index % 2] += 1;
+            assert_violation(&account, &amounts);
+            amounts.extension.exempt_amounts[index % 2] = 1;
+            assert_eq!(compute_checked_account(&account, &amounts).period_usage, expected);
+        }
+    }
+
+    #[test]
+    fn count_that_rises_above_its_limit_panics() {
+        for side in 0..2 {
+            let periods = PeriodLimits::default().with_count_limits([Some(3); 2]);
+            let mut account = create_account(Limits { periods, ..Limits::default() });
+            account.period_usage = account.period_usage.with_counts([1; 2]);
+            let mut amounts = create_amounts([5; 2]);
+            amounts.extension.counts = [Some(2); 2];
+            assert_eq!(
+                compute_checked_account(&account, &amounts).period_usage.get_counts(),
+                [3; 2]
+            );
+            amounts.extension.counts[side] = Some(3);
+            assert_violation(&account, &amounts);
         }
     }
 
@@ -101,10 +155,44 @@ mod tests {
             (default, [1 << 64, 1 << 64], [0, 1 << 64]),
         ];
         for (limits, valid @ [debits, credits], invalid) in cases {
-            let difference = compute_checked_difference(&record, &limits, valid);
-            assert_eq!(i128::from(difference), credits as i128 - debits as i128);
-            let result = catch_unwind(|| compute_checked_difference(&record, &limits, invalid));
-            assert!(result.is_err(), "{invalid:?} is accepted under {limits:?}");
+            let (account, difference) =
+                (create_account(limits), (credits as i128 - debits as i128) as i64);
+            assert_eq!(
+                compute_checked_account(&account, &create_amounts(valid)).balance,
+                10 + difference
+            );
+            assert_violation(&account, &create_amounts(invalid));
+            if limits == default {
+                assert_eq!(compute_checked_difference(&record, valid), difference);
+                assert!(catch_unwind(|| compute_checked_difference(&record, invalid)).is_err());
+            }
         }
+    }
+
+    #[test]
+    fn held_funds_count_for_the_ceiling_but_not_for_the_floor() {
+        let account =
+            Account { held: 4, ..create_account(Limits { ceiling: 12, ..Limits::default() }) };
+        let create_case = |gross, placed_amount, captured, released| {
+            let held_change = HeldChange { captured, released, restored: [0; 2] };
+            UsedAmounts {
+                gross,
+                extension: UsageExtension { placed_amount, held_change, ..Default::default() },
+            }
+        };
+        let cases = [
+            (create_case([6, 0], 0, 0, 0), (4, 4), create_case([7, 0], 0, 0, 0)),
+            (create_case([6, 2], 6, 0, 0), (12, 10), create_case([6, 3], 6, 0, 0)),
+            (create_case([0, 0], 0, 3, 1), (7, 0), create_case([0, 0], 0, 3, 2)),
+        ];
+        for (valid, expected, invalid) in cases {
+            let Account { balance, held, .. } = compute_checked_account(&account, &valid);
+            assert_eq!((balance, held), expected);
+            assert_violation(&account, &invalid);
+        }
+        let frozen =
+            Account { limits: Limits { debits_frozen: true, ..account.limits }, ..account };
+        assert_eq!(compute_checked_account(&frozen, &create_case([0; 2], 0, 0, 4)).held, 0);
+        assert_violation(&frozen, &create_case([0; 2], 0, 1, 0));
     }
 }

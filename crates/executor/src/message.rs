@@ -11,8 +11,8 @@ use mergeledger_types::{RefusalReason, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::delta::CapKind;
 use crate::hash::chain_word;
+use crate::release::held_changes::DebitStarts;
 use crate::sort::convert_counts_to_offsets;
 
 /// One step's message for each destination shard. Cheap to clone.
@@ -206,11 +206,13 @@ pub enum Grant {
     Full,
     /// A budget whose only short grant is the floor's, from rules version 3 on.
     Floor(ShortGrant),
-    /// A budget with the kind of each side's cap, if one is a period's. It decides a refusal's reason.
-    PeriodLimited(Budget, [CapKind; 2]),
+    /// A budget, and one for `PeriodCap` and `PeriodCount` that has a short grant.
+    PeriodLimited(Budget, Budget),
+    /// A `Capture` or `Void` demand is granted, and its account has a daily or monthly debit cap.
+    Settled(DebitStarts),
 }
 
-/// By side and limit. `None` grants the shard's whole demand.
+/// By side, for `Headroom` and `Cap`. `None` grants the shard's whole demand.
 pub type Budget = [[Option<ShortGrant>; 2]; 2];
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

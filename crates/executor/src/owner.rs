@@ -3,7 +3,7 @@
 //! Until the block commits, the table changes only in ways that readers ignore: created
 //! accounts follow the committed ones, and a record holds the index of its [`Usage`].
 
-use std::{cmp::Reverse, collections::BTreeMap, hint::select_unpredictable};
+use std::{cmp::Reverse, hint::select_unpredictable};
 
 use mergeledger_protocol::{DecodeError, status::HotAccount};
 use mergeledger_types::{
@@ -11,20 +11,22 @@ use mergeledger_types::{
 };
 
 use crate::BlockStatistics;
-use crate::delta::{Allowance, Side, compute_headroom};
+use crate::delta::{Allowance, DemandKind, Limit, Side, compute_headroom};
 use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
 use crate::effects::{AccountChanges, BalanceChange, apply_difference};
 use crate::inbox::Inbox;
-use crate::invariants::{compute_checked_difference, compute_checked_usage};
+use crate::invariants::{compute_checked_account, compute_checked_difference};
 use crate::message::{EntryOffsets, GrantRecord};
-use crate::period_changes::PeriodChange;
+use crate::period_changes::{Counters, PeriodChange};
 use crate::priority::{ShardOrder, ShardSequence};
+use crate::release::Release;
+use crate::release::held_changes::HeldChange;
 use crate::sort::{convert_counts_to_offsets, sort_by_radix};
 use crate::staged_limits::StagedLimits;
 use crate::table::{
     AccountIndex, AccountTable, FoundAccount, MAX_USAGE_COUNT, Record, prefetch_value,
 };
-use crate::usage::{LargeAmounts, Usage};
+use crate::usage::{LargeAmounts, Usage, UsageExtensions, UsedAmounts};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
 const TOO_MANY_USAGES: &str = "a block has 2^25 demands and updates for one shard";
@@ -35,8 +37,7 @@ pub struct Owner {
     staged_limits: StagedLimits,
     usages: Vec<Usage>,
     large_amounts: LargeAmounts,
-    /// By side, the part of each usage that sweeps took. It counts for no period limit.
-    swept_amounts: BTreeMap<AccountIndex, [u64; 2]>,
+    extensions: UsageExtensions,
     hottest_accounts: Vec<HotAccount>,
     /// The usages whose reservations exceeded an allowance of the snapshot in any pass.
     pub divided_usage_indices: Vec<usize>,
@@ -45,7 +46,7 @@ pub struct Owner {
     offsets: EntryOffsets,
 }
 
-/// The allowance that a demand draws on: a usage index and a side, or the reason why there is none.
+/// The allowance that a demand draws on: a usage index, a kind and a side, or the reason why there is none.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Target(u32);
 
@@ -53,13 +54,18 @@ impl Target {
     pub const ACCOUNT_NOT_FOUND: Self = Self(u32::MAX);
     pub const ASSET_MISMATCH: Self = Self(u32::MAX - 1);
 
-    fn new(usage_index: u32, side: Side) -> Self {
-        Self(usage_index << 1 | side as u32)
+    fn new(usage_index: u32, kind: DemandKind, side: Side) -> Self {
+        Self(usage_index << 4 | (kind as u32) << 1 | side as u32)
     }
 
     /// Out of range for the two constants.
     pub fn get_usage_index(self) -> usize {
-        (self.0 >> 1) as usize
+        (self.0 >> 4) as usize
+    }
+
+    /// Requires a target with a usage.
+    pub fn get_kind(self) -> DemandKind {
+        DemandKind::ALL[(self.0 >> 1 & 7) as usize]
     }
 
     pub fn get_side(self) -> Side {
@@ -75,7 +81,7 @@ impl Owner {
             staged_limits: StagedLimits::new(timestamp_micros),
             usages: Vec::new(),
             large_amounts: LargeAmounts::default(),
-            swept_amounts: BTreeMap::new(),
+            extensions: UsageExtensions::default(),
             hottest_accounts: Vec::new(),
             divided_usage_indices: Vec::new(),
             targets: Vec::new(),
@@ -91,8 +97,9 @@ impl Owner {
         &self,
         inbox: &'a Inbox,
         sequence: ShardSequence,
+        has_counts: bool,
     ) -> Result<ReceivedDemands<'a>, DecodeError> {
-        ReceivedDemands::decode(inbox, self.shard_count, self.get_shard_order(sequence))
+        ReceivedDemands::decode(inbox, self.shard_count, self.get_shard_order(sequence), has_counts)
     }
 
     pub fn get_shard_order(&self, sequence: ShardSequence) -> ShardOrder {
@@ -137,7 +144,7 @@ impl Owner {
                 let index = table.find_index(id).ok_or(RefusalReason::AccountNotFound)?;
                 let account = self.get_staged_account(table, index);
                 let limits = account.limits.apply_patch(patch);
-                if !(limits.floor..=limits.ceiling).contains(&account.balance) {
+                if !(Account { limits, ..account }).is_within_limits() {
                     return Err(RefusalReason::BalanceOutsideLimits);
                 }
                 self.staged_limits.set_limits(index, limits);
@@ -152,6 +159,7 @@ impl Owner {
 
     /// Starts a pass. In priority order, adds to each demand's usage the amount that `reserve`
     /// returns. `reserve` also gets the side's allowance in the snapshot less its usage, or 0.
+    /// That is also 0 if the demand exceeds a count limit, or settles holds.
     pub fn reserve_demands(
         &mut self,
         table: &mut AccountTable,
@@ -167,13 +175,13 @@ impl Owner {
         self.usages.resize(self.usages.len() + demand_count, Usage::default());
         assert!(self.usages.len() < MAX_USAGE_COUNT, "{TOO_MANY_USAGES}");
 
-        let Self { staged_limits, large_amounts, .. } = self;
+        let Self { staged_limits, large_amounts, extensions, .. } = self;
         let (usages, targets) = (&mut self.usages[..], &mut self.targets[..]);
         let (first_entries, has_staged_limits) = (&first_entries[..], !staged_limits.is_empty());
         for demands in received.ranks.iter().filter(|demands| !demands.is_empty()) {
             let mut lookup = table.start_lookup(demands.iter().map(|demand| demand.account));
             for (position, demand) in demands.iter().enumerate() {
-                let &ReceivedDemand { source, entry_index, asset, side, .. } = demand;
+                let &ReceivedDemand { source, entry_index, asset, side, kind, .. } = demand;
                 let target =
                     &mut targets[(first_entries[source.to_index()] + entry_index) as usize];
                 let account = match lookup.find_account(position, demand.account) {
@@ -186,16 +194,23 @@ impl Owner {
                         continue;
                     }
                 };
+                let usage_index = account.record.get_or_set_usage_index(usage_count);
                 let allowance = if account.record.has_extended_limits()
+                    | (kind != DemandKind::Payment)
                     || has_staged_limits && staged_limits.may_have_update(account.index)
                 {
-                    compute_extended_allowance(&account, staged_limits, side)
+                    extend_usage(
+                        &account,
+                        staged_limits,
+                        (extensions, usage_index as usize),
+                        received,
+                        demand,
+                    )
                 } else {
                     compute_plain_allowance(account.record, side)
                 };
-                let usage_index = account.record.get_or_set_usage_index(usage_count);
                 usage_count += u32::from(usage_index == usage_count);
-                *target = Target::new(usage_index, side);
+                *target = Target::new(usage_index, kind, side);
                 let usage = &mut usages[usage_index as usize];
                 usage.account_index = account.index;
                 usage.entry_count += 1;
@@ -225,12 +240,13 @@ impl Owner {
         Ok(entry_number)
     }
 
-    /// Returns the account with its snapshot balance, and its used amounts by side.
-    pub fn get_usage(&self, table: &AccountTable, usage_index: usize) -> (Account, [u128; 2]) {
+    /// Returns the account with its snapshot balance, and its used amounts.
+    pub fn get_usage(&self, table: &AccountTable, usage_index: usize) -> (Account, UsedAmounts) {
         let usage = &self.usages[usage_index];
+        let extension = self.extensions.find_extension(usage_index).copied().unwrap_or_default();
         (
             self.get_staged_account(table, usage.account_index),
-            usage.get_amounts(&self.large_amounts),
+            UsedAmounts { gross: usage.get_amounts(&self.large_amounts), extension },
         )
     }
 
@@ -247,13 +263,26 @@ impl Owner {
         }
     }
 
-    /// Takes entry numbers and their amounts.
-    pub fn release_amounts(&mut self, releases: &[(usize, u128)]) -> Result<(), DecodeError> {
+    /// Takes entry numbers and their releases.
+    pub fn release_amounts(&mut self, releases: &[(usize, Release)]) -> Result<(), DecodeError> {
         let indices = releases.iter().map(|release| self.targets[release.0].get_usage_index());
         indices.filter_map(|index| self.usages.get(index)).for_each(prefetch_value);
-        for &(entry_number, amount) in releases {
+        for &(entry_number, Release { amount, count }) in releases {
             let target = self.targets[entry_number];
-            if let Some(usage) = self.usages.get_mut(target.get_usage_index()) {
+            if let Some(usage) = self.usages.get_mut(target.get_usage_index())
+                && !target.get_kind().settles_hold()
+            {
+                if let Some(extension) =
+                    self.extensions.find_extension_mut(target.get_usage_index())
+                {
+                    (extension.subtract_deltas(
+                        target.get_kind(),
+                        target.get_side(),
+                        amount,
+                        count,
+                    ))
+                    .ok_or(DecodeError::Malformed("a release exceeds its reservation"))?;
+                }
                 let used_amount = usage.get_amount(target.get_side(), &self.large_amounts);
                 let used_amount = (used_amount.checked_sub(amount)).ok_or_else(|| {
                     DecodeError::from_value("released amount", amount, 0..=used_amount)
@@ -262,6 +291,31 @@ impl Owner {
             }
             self.count_exceptions(target, 1);
         }
+        Ok(())
+    }
+
+    /// Records settlements of the holds of the account of `target`.
+    pub fn add_held_change(
+        &mut self,
+        table: &AccountTable,
+        target: Target,
+        change: HeldChange,
+    ) -> Result<(), DecodeError> {
+        let usage_index = target.get_usage_index();
+        if usage_index >= self.usages.len() || !target.get_kind().settles_hold() {
+            return Err(DecodeError::Malformed("a held change names no capture or void"));
+        }
+        let (account, UsedAmounts { extension, .. }) = self.get_usage(table, usage_index);
+        let is_valid = |sum: &HeldChange| {
+            sum.get_settled_amount() <= account.held.into()
+                && sum.restored.iter().all(|&amount| amount <= sum.released)
+                && (sum.captured == 0 || !account.limits.debits_frozen)
+        };
+        self.extensions.get_or_insert_extension(usage_index).held_change =
+            (extension.held_change.add_change(change).filter(is_valid)).ok_or_else(|| {
+                DecodeError::InvalidValue(format!("{change:?} is invalid for {account:?}").into())
+            })?;
+        self.count_exceptions(target, 1);
         Ok(())
     }
 
@@ -277,7 +331,7 @@ impl Owner {
         if usage_index == new_index {
             self.usages.push(Usage { account_index, ..Usage::default() });
         }
-        self.count_exceptions(Target::new(usage_index as u32, Side::Debit), 1);
+        self.count_exceptions(Target::new(usage_index as u32, DemandKind::Payment, Side::Debit), 1);
         Some(usage_index)
     }
 
@@ -286,11 +340,9 @@ impl Owner {
         let usage = &mut self.usages[usage_index];
         let used_amount = usage.get_amount(side, &self.large_amounts) + u128::from(amount);
         usage.set_amount(side, used_amount, &mut self.large_amounts);
-        self.swept_amounts.entry(usage.account_index).or_default()[side as usize] += amount;
-    }
-
-    pub fn get_swept_amounts(&self, usage_index: usize) -> [u64; 2] {
-        self.swept_amounts.get(&self.usages[usage_index].account_index).copied().unwrap_or_default()
+        let extension = self.extensions.get_or_insert_extension(usage_index);
+        extension.swept_amounts[side as usize] += amount;
+        extension.exempt_amounts[side as usize] += u128::from(amount);
     }
 
     /// Requires that the usages hold only the first pass's demands.
@@ -329,8 +381,7 @@ impl Owner {
         first_created_index: AccountIndex,
     ) -> (AccountChanges, BlockStatistics) {
         self.add_usages_of_updated_accounts(table);
-        let Self { usages, large_amounts, swept_amounts, staged_limits, hottest_accounts, .. } =
-            self;
+        let Self { usages, large_amounts, extensions, staged_limits, hottest_accounts, .. } = self;
         let (mut created_accounts, mut balance_checksum) = (Vec::new(), 0u64);
         table
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
@@ -338,25 +389,27 @@ impl Owner {
         let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
         let (mut change_count, mut max_entry_count, mut period_changes) =
             (0, 0, Vec::with_capacity(if table.may_have_periods() { usages.len() } else { 0 }));
+        let mut usage_index = 0;
         let collect_change = |usage: &Usage, account: FoundAccount| {
-            let amounts = usage.get_amounts(&large_amounts);
+            let (amounts, extension) =
+                (usage.get_amounts(&large_amounts), extensions.find_extension(usage_index));
+            usage_index += 1;
             let difference = if account.record.has_extended_limits()
+                || extension.is_some()
                 || has_staged_limits && staged_limits.may_have_update(account.index)
             {
-                let swept = swept_amounts.get(&account.index).copied().unwrap_or_default();
+                let used_amounts = UsedAmounts {
+                    gross: amounts,
+                    extension: extension.copied().unwrap_or_default(),
+                };
                 compute_extended_difference(
                     &account,
                     &staged_limits,
-                    amounts,
-                    swept,
+                    &used_amounts,
                     &mut period_changes,
                 )
             } else {
-                compute_checked_difference(
-                    account.record,
-                    &account.record.get_plain_limits(),
-                    amounts,
-                )
+                compute_checked_difference(account.record, amounts)
             };
             account.record.clear_usage_index();
             max_entry_count = max_entry_count.max(usage.entry_count);
@@ -401,39 +454,59 @@ impl Owner {
     }
 }
 
+/// Adds all of `demand` to the extension of its usage, if it needs one. Returns the gross allowance
+/// of its side in the snapshot, or 0 if the demand exceeds a count limit or settles holds.
 #[inline(never)]
-fn compute_extended_allowance(
+fn extend_usage(
     found: &FoundAccount,
     staged_limits: &StagedLimits,
-    side: Side,
+    (extensions, usage_index): (&mut UsageExtensions, usize),
+    received: &ReceivedDemands,
+    demand @ &ReceivedDemand { side, kind, count, .. }: &ReceivedDemand,
 ) -> u64 {
-    staged_limits.visit_account(
+    if kind.settles_hold() {
+        return 0;
+    }
+    let (allowance, max_count) = staged_limits.visit_account(
         found,
         #[inline(always)]
-        |_, account| Allowance::compute(&account, side, 0).get_amount(),
-    )
+        |_, account| {
+            let allowance = Allowance::compute(&account, side, 0).get_amount();
+            (allowance, Limit::PeriodCount.compute_cap(&account, side))
+        },
+    );
+    if kind == DemandKind::Payment && max_count.is_none() {
+        return allowance;
+    }
+    let extension = extensions.get_or_insert_extension(usage_index);
+    if let Some(amount) = extension.find_amount_mut(kind, side) {
+        *amount += received.get_limit_demand(demand, Limit::Cap).total;
+    }
+    let Some(max_count) = max_count.filter(|_| kind.counts_for_periods()) else { return allowance };
+    let used_count = extension.counts[side as usize].get_or_insert(0);
+    *used_count += u64::from(count);
+    if *used_count > max_count { 0 } else { allowance }
 }
 
-/// Returns the change of the balance, and adds that of the period usage to `period_changes`.
+/// Returns the change of the balance, and adds that of the counters to `period_changes`.
 #[inline(never)]
 fn compute_extended_difference(
     found: &FoundAccount,
     staged_limits: &StagedLimits,
-    gross_amounts: [u128; 2],
-    swept_amounts: [u64; 2],
+    used_amounts: &UsedAmounts,
     period_changes: &mut Vec<PeriodChange>,
 ) -> i64 {
     staged_limits.visit_account(
         found,
         #[inline(always)]
-        |old_usage, account| {
-            let counted_amounts =
-                [0, 1].map(|side| gross_amounts[side] - u128::from(swept_amounts[side]));
-            let period_usage = compute_checked_usage(&account, counted_amounts);
-            if period_usage != old_usage {
-                period_changes.push(PeriodChange::new(found.index, &old_usage, &period_usage));
+        |period_usage, account| {
+            let new_account = compute_checked_account(&account, used_amounts);
+            let (old, new) =
+                (Counters { held: account.held, period_usage }, Counters::from(&new_account));
+            if new != old {
+                period_changes.push(PeriodChange::new(found.index, &old, &new));
             }
-            compute_checked_difference(found.record, &account.limits, gross_amounts)
+            new_account.balance.wrapping_sub(account.balance)
         },
     )
 }

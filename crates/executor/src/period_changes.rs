@@ -1,54 +1,93 @@
-//! A block's changes of period usage, and their section of the effects.
+//! A block's changes of held amounts and period usage, and their section of the effects.
 //!
 //! The section is absent without changes. Otherwise it is their count, and then the columns of the
-//! account index, the day and each amount. It has differences, so it can also undo its block. The
-//! column of a cap that no changed account has is constant, and takes no bytes per account.
+//! account index and of each counter. It has differences, so it can also undo its block. The column
+//! of a counter that no account has changed is constant, and takes no bytes per account.
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::column::{Column, encode_column};
-use mergeledger_types::{PERIOD_CAP_COUNT, PeriodUsage};
+use mergeledger_types::{Account, PeriodUsage};
 
 use crate::index_column::{IndexColumn, encode_indices};
 use crate::table::{AccountIndex, decode_signed, encode_signed};
+
+const COUNTER_COUNT: usize = 10;
+
+/// What payments change in an account, besides its balance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub held: u64,
+    pub period_usage: PeriodUsage,
+}
+
+impl From<&Account> for Counters {
+    #[inline(always)]
+    fn from(&Account { held, period_usage, .. }: &Account) -> Self {
+        Self { held, period_usage }
+    }
+}
+
+impl Counters {
+    #[inline(always)]
+    pub fn to_words(self) -> [u64; COUNTER_COUNT] {
+        let Self { held, period_usage: usage } = self;
+        let [day_debits, day_credits, month_debits, month_credits] = usage.get_amounts();
+        let [debit_count, credit_count] = usage.get_counts().map(u64::from);
+        let [day_start, month_start] = usage.debit_start_overrides_micros;
+        let day = i64::from(usage.day).cast_unsigned();
+        [
+            held,
+            day,
+            day_debits,
+            day_credits,
+            month_debits,
+            month_credits,
+            debit_count,
+            credit_count,
+            day_start,
+            month_start,
+        ]
+    }
+
+    #[inline(always)]
+    fn from_words(words: [u64; COUNTER_COUNT]) -> Self {
+        let [held, day, amounts @ .., debit_count, credit_count, day_start, month_start] = words;
+        let period_usage = PeriodUsage {
+            debit_start_overrides_micros: [day_start, month_start],
+            ..PeriodUsage::new(day as i32, amounts)
+                .with_counts([debit_count as u32, credit_count as u32])
+        };
+        Self { held, period_usage }
+    }
+}
 
 /// The differences wrap.
 #[derive(Clone, Copy)]
 pub struct PeriodChange {
     pub account_index: AccountIndex,
-    day_difference: i32,
-    amount_differences: [u64; PERIOD_CAP_COUNT],
+    differences: [u64; COUNTER_COUNT],
 }
 
 impl PeriodChange {
     #[inline(always)]
-    pub fn new(account_index: AccountIndex, old: &PeriodUsage, new: &PeriodUsage) -> Self {
-        let (old_amounts, new_amounts) = (old.get_amounts(), new.get_amounts());
+    pub fn new(account_index: AccountIndex, old: &Counters, new: &Counters) -> Self {
+        let (old, new) = (old.to_words(), new.to_words());
         Self {
             account_index,
-            day_difference: new.day.wrapping_sub(old.day),
-            amount_differences: std::array::from_fn(|index| {
-                new_amounts[index].wrapping_sub(old_amounts[index])
-            }),
+            differences: std::array::from_fn(|index| new[index].wrapping_sub(old[index])),
         }
     }
 
     pub fn to_inverse(self) -> Self {
-        Self {
-            day_difference: self.day_difference.wrapping_neg(),
-            amount_differences: self.amount_differences.map(u64::wrapping_neg),
-            ..self
-        }
+        Self { differences: self.differences.map(u64::wrapping_neg), ..self }
     }
 
     #[inline(always)]
-    pub fn apply_to_usage(&self, usage: &PeriodUsage) -> PeriodUsage {
-        let amounts = usage.get_amounts();
-        PeriodUsage::new(
-            usage.day.wrapping_add(self.day_difference),
-            std::array::from_fn(|index| {
-                amounts[index].wrapping_add(self.amount_differences[index])
-            }),
-        )
+    pub fn apply_to_counters(&self, counters: &Counters) -> Counters {
+        let words = counters.to_words();
+        Counters::from_words(std::array::from_fn(|index| {
+            words[index].wrapping_add(self.differences[index])
+        }))
     }
 }
 
@@ -58,13 +97,9 @@ pub fn encode_period_changes(changes: &[PeriodChange], output: &mut Vec<u8>) {
         return;
     }
     encode_indices(changes.iter().map(|change| change.account_index), output);
-    encode_column(changes.iter().map(|change| encode_signed(change.day_difference.into())), output);
-    for cap_index in 0..PERIOD_CAP_COUNT {
-        let differences = changes.iter().map(|change| change.amount_differences[cap_index]);
-        encode_column(
-            differences.map(|difference| encode_signed(difference.cast_signed())),
-            output,
-        );
+    for index in 0..COUNTER_COUNT {
+        let differences = changes.iter().map(|change| change.differences[index].cast_signed());
+        encode_column(differences.map(encode_signed), output);
     }
 }
 
@@ -72,8 +107,7 @@ pub fn encode_period_changes(changes: &[PeriodChange], output: &mut Vec<u8>) {
 #[derive(Default)]
 pub struct PeriodColumns<'a> {
     account_indices: IndexColumn<'a>,
-    day_differences: Column<'a>,
-    amount_differences: [Column<'a>; PERIOD_CAP_COUNT],
+    differences: [Column<'a>; COUNTER_COUNT],
 }
 
 impl<'a> PeriodColumns<'a> {
@@ -84,9 +118,7 @@ impl<'a> PeriodColumns<'a> {
             return Ok(columns);
         }
         columns.account_indices = IndexColumn::decode(&mut input)?;
-        for column in
-            [&mut columns.day_differences].into_iter().chain(&mut columns.amount_differences)
-        {
+        for column in &mut columns.differences {
             *column = Column::decode(&mut input, columns.account_indices.row_count)?;
         }
         match input.len() {
@@ -101,14 +133,11 @@ impl<'a> PeriodColumns<'a> {
         first_index: AccountIndex,
     ) -> impl Iterator<Item = PeriodChange> {
         self.account_indices.find_rows_from(first_index).map(|row| {
-            let get_difference = |column: Column| decode_signed(column.get_value(row));
+            let get_difference =
+                |column: &Column| decode_signed(column.get_value(row)).cast_unsigned();
             PeriodChange {
                 account_index: self.account_indices.get_index(row),
-                day_difference: get_difference(self.day_differences) as i32,
-                amount_differences: self
-                    .amount_differences
-                    .map(get_difference)
-                    .map(i64::cast_unsigned),
+                differences: self.differences.each_ref().map(get_difference),
             }
         })
     }

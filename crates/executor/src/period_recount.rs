@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{BlockNumber, PERIOD_CAP_COUNT, PeriodLimits, PeriodUsage, Posting};
+use mergeledger_types::{AccountId, BlockNumber, PeriodLimits, PeriodUsage, RecordView};
 
-use crate::period_changes::PeriodChange;
+use crate::period_changes::{Counters, PeriodChange};
+use crate::release::held_changes::{HeldChange, HoldSettlement};
 use crate::table::{AccountIndex, AccountTable};
 
 #[derive(Clone, Copy)]
@@ -16,7 +17,7 @@ pub struct BlockTime {
     pub timestamp_micros: u64,
 }
 
-/// A block's updates of one account that add or remove a cap, or change the UTC offset.
+/// A block's updates of one account that add or remove a limit, or change the UTC offset.
 #[derive(Clone, Copy)]
 pub struct Transition {
     pub time: BlockTime,
@@ -26,8 +27,14 @@ pub struct Transition {
 
 /// Returns whether payments count equally under both limits.
 pub fn have_equal_counters(left: &PeriodLimits, right: &PeriodLimits) -> bool {
-    let list_counters =
-        |limits: &PeriodLimits| limits.get_caps().map(|cap| cap.map(|_| limits.utc_offset_seconds));
+    let list_counters = |limits: &PeriodLimits| {
+        let offset = limits.has_limit().then_some(limits.utc_offset_seconds);
+        (
+            limits.get_caps().map(|it| it.is_some()),
+            limits.get_count_limits().map(|it| it.is_some()),
+            offset,
+        )
+    };
     list_counters(left) == list_counters(right)
 }
 
@@ -37,17 +44,74 @@ impl Transition {
     }
 }
 
-/// The second pass for one table. Every reset and transition is linear in the amounts. So the final
-/// usage is the sum of the checkpoint's usage and of each payment, each taken through the later
-/// transitions alone.
+/// What one committed operation does to the usage of one account.
+#[derive(Clone, Copy)]
+pub struct UsageEntry {
+    pub account: AccountId,
+    /// By side. The operation counts once on each side that has an amount.
+    amounts: [u64; 2],
+    settlement: Option<HoldSettlement>,
+}
+
+/// Replaces `entries` with those of the committed `record`, one per account.
+pub fn collect_usage_entries(record: RecordView, entries: &mut Vec<UsageEntry>) {
+    entries.clear();
+    if let Some(change) = record.get_held_change() {
+        let mergeledger_types::HeldChange {
+            account,
+            placed,
+            captured,
+            released,
+            placed_at_micros,
+            ..
+        } = change;
+        let settlement = Some(HoldSettlement { captured, released, placed_at_micros });
+        entries.push(UsageEntry { account, amounts: [placed, 0], settlement });
+    }
+    for posting in record.iter_postings().filter(|posting| posting.counts_for_periods) {
+        let account = posting.account;
+        let index =
+            entries.iter().position(|entry| entry.account == account).unwrap_or_else(|| {
+                entries.push(UsageEntry { account, amounts: [0; 2], settlement: None });
+                entries.len() - 1
+            });
+        // Only a side without any cap can saturate.
+        let amount = &mut entries[index].amounts[usize::from(posting.amount > 0)];
+        *amount = amount.saturating_add(posting.amount.unsigned_abs());
+    }
+}
+
+/// A [`PeriodUsage`] without its amounts and counts. It depends on no payment.
+#[derive(Clone, Copy)]
+struct PeriodBounds {
+    day: i32,
+    debit_start_overrides_micros: [u64; 2],
+}
+
+impl PeriodBounds {
+    fn new(PeriodUsage { day, debit_start_overrides_micros, .. }: PeriodUsage) -> Self {
+        Self { day, debit_start_overrides_micros }
+    }
+
+    fn to_usage(self) -> PeriodUsage {
+        let Self { day, debit_start_overrides_micros } = self;
+        PeriodUsage { day, debit_start_overrides_micros, ..PeriodUsage::default() }
+    }
+}
+
+/// The second pass for one table. Every reset and transition is linear in the amounts and counts. So
+/// the final usage is the sum of the checkpoint's usage and of each operation, each taken through the
+/// later transitions alone. A release adds a negative amount, modulo 2^64.
 #[derive(Default)]
 pub struct PeriodRecount {
-    /// Each list is in block order.
-    transitions: BTreeMap<AccountIndex, Vec<Transition>>,
+    /// Each list is in block order, and has the bounds that precede each transition.
+    transitions: BTreeMap<AccountIndex, Vec<(PeriodBounds, Transition)>>,
+    /// By account index, the bounds after the last transition, or else those of the checkpoint.
+    final_bounds: Vec<PeriodBounds>,
 }
 
 impl PeriodRecount {
-    /// Takes an account's transitions in block order, and before any posting.
+    /// Takes an account's transitions in block order, and before any entry.
     pub fn add_transition(
         &mut self,
         table: &mut AccountTable,
@@ -55,60 +119,79 @@ impl PeriodRecount {
         transition: Transition,
     ) {
         let usage = table.get_account(index).period_usage;
-        table.apply_period_changes(&[PeriodChange::new(
-            index,
-            &usage,
-            &transition.apply_to_usage(usage),
-        )]);
-        self.transitions.entry(index).or_default().push(transition);
+        set_usage(table, index, transition.apply_to_usage(usage));
+        self.transitions.entry(index).or_default().push((PeriodBounds::new(usage), transition));
     }
 
-    /// Adds postings of one block that count for periods. `table` has the final limits.
-    pub fn add_postings(&self, table: &mut AccountTable, time: BlockTime, postings: &[Posting]) {
-        let ids = Vec::from_iter(postings.iter().map(|posting| posting.account));
-        for (index, posting) in table.find_indices(&ids).into_iter().zip(postings) {
+    /// Adds entries of one block. `table` has the final limits.
+    pub fn add_entries(
+        &mut self,
+        table: &mut AccountTable,
+        time: BlockTime,
+        entries: &[UsageEntry],
+    ) {
+        if self.final_bounds.is_empty() {
+            let get_bounds = |index| PeriodBounds::new(table.get_account(index).period_usage);
+            self.final_bounds = (0..table.get_account_count()).map(get_bounds).collect();
+        }
+        let ids = Vec::from_iter(entries.iter().map(|entry| entry.account));
+        for (index, entry) in table.find_indices(&ids).into_iter().zip(entries) {
             let Some(index) = index else { continue };
             let account = table.get_account(index);
             if account.limits.periods.has_limit() {
-                let usage = self.compute_final_usage(index, &account.limits.periods, time, posting);
-                let sum = add_usages(account.period_usage, usage);
-                table.apply_period_changes(&[PeriodChange::new(
-                    index,
-                    &account.period_usage,
-                    &sum,
-                )]);
+                let usage = self.compute_final_usage(index, &account.limits.periods, time, entry);
+                set_usage(table, index, add_usages(account.period_usage, usage));
             }
         }
     }
 
-    /// Returns what remains of `posting` after the last transition of its account.
+    /// Returns what remains of `entry` after the last transition of its account.
     fn compute_final_usage(
         &self,
         index: AccountIndex,
         final_limits: &PeriodLimits,
         time: BlockTime,
-        posting: &Posting,
+        entry: &UsageEntry,
     ) -> PeriodUsage {
         let transitions = self.transitions.get(&index).map_or(&[][..], Vec::as_slice);
         // An update governs the payments of its own block.
-        let later = &transitions[transitions.partition_point(|it| it.time.block <= time.block)..];
-        let limits = later.first().map_or(final_limits, |transition| &transition.old_limits);
-        let [debits, credits] =
-            [posting.amount.min(0), posting.amount.max(0)].map(i64::unsigned_abs);
-        let (amounts, caps) = ([debits, credits, debits, credits], limits.get_caps());
+        let later = &transitions[transitions.partition_point(|it| it.1.time.block <= time.block)..];
+        let (bounds, limits) = match later.first() {
+            Some((bounds, transition)) => (*bounds, &transition.old_limits),
+            None => (self.final_bounds[index as usize], final_limits),
+        };
+        let usage = bounds.to_usage().advance_time(limits, time.timestamp_micros);
+        let get_restored = |it| HeldChange::new(it, usage.compute_debit_starts(limits)).restored;
+        let restored = entry.settlement.map_or([0; 2], get_restored);
+        let [debits, credits] = entry.amounts;
         let amounts =
-            std::array::from_fn(|cap_index| caps[cap_index].map_or(0, |_| amounts[cap_index]));
-        let usage = PeriodUsage::new(limits.compute_day(time.timestamp_micros), amounts);
-        later.iter().fold(usage, |usage, transition| transition.apply_to_usage(usage))
+            [debits.wrapping_sub(restored[0]), credits, debits.wrapping_sub(restored[1]), credits];
+        let (caps, count_limits) = (limits.get_caps(), limits.get_count_limits());
+        let usage = usage
+            .with_amounts(std::array::from_fn(|index| caps[index].map_or(0, |_| amounts[index])))
+            .with_counts(
+                [0, 1].map(|side| (count_limits[side].is_some() && entry.amounts[side] > 0).into()),
+            );
+        later.iter().fold(usage, |usage, (_, transition)| transition.apply_to_usage(usage))
     }
 }
 
-/// Keeps the later day, and adds only the amounts of equal periods. A sum within the last period is
-/// at most a cap. It wraps so that no stored value can panic.
+fn set_usage(table: &mut AccountTable, index: AccountIndex, period_usage: PeriodUsage) {
+    let old = Counters::from(&table.get_account(index));
+    table.apply_period_changes(&[PeriodChange::new(
+        index,
+        &old,
+        &Counters { period_usage, ..old },
+    )]);
+}
+
+/// Keeps the later day, and adds only the amounts and counts of equal periods. The sums wrap, because
+/// a release may precede its hold.
 fn add_usages(left: PeriodUsage, right: PeriodUsage) -> PeriodUsage {
     let day = left.day.max(right.day);
-    let [left, right] = [left, right].map(|usage| usage.advance_day(day).get_amounts());
-    let sums: [u64; PERIOD_CAP_COUNT] =
-        std::array::from_fn(|index| left[index].wrapping_add(right[index]));
-    PeriodUsage::new(day, sums)
+    let [left, right] = [left, right].map(|usage| usage.advance_day(day));
+    let add_amounts =
+        |index: usize| left.get_amounts()[index].wrapping_add(right.get_amounts()[index]);
+    let add_counts = |side: usize| left.get_counts()[side].wrapping_add(right.get_counts()[side]);
+    left.with_amounts(std::array::from_fn(add_amounts)).with_counts([0, 1].map(add_counts))
 }

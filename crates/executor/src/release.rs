@@ -1,21 +1,28 @@
-//! The suffix of a demand message after the first pass: what the previous pass did not commit.
+//! The suffix of a demand message after the first pass: what the previous pass did not commit, and
+//! what it took from holds.
 //!
 //! | Part | Encoding |
 //! | --- | --- |
 //! | whether the source has demands for any shard in this round | one byte |
-//! | each released demand, by ascending entry index | a varint of `index_difference << 1 \| is_wide` |
+//! | each released demand, by ascending entry index | a varint of `index_difference << 2 \| is_wide` |
 //! | its uncommitted gross amount | a varint of the low half; if `is_wide`, one of the high half |
+//! | its number of uncommitted deltas | a varint |
+//! | each [`HeldChange`] | a varint of `entry_index << 2 \| 2`, and postcard |
 //!
+//! Rules before version 5 have neither of the last two, and shift `index_difference` by 1.
 //! A source without demands omits a suffix that has no release. After renewals, the first byte is
 //! also the marker, and the suffix is omitted as well if a renewal in the message implies it.
 
-use mergeledger_protocol::DecodeError;
+pub mod held_changes;
+
 use mergeledger_protocol::varint::{decode_varint, push_varint};
+use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::ShardId;
 
+use self::held_changes::HeldChange;
 use crate::combiner::CombinedDemands;
 use crate::delta::Limit;
-use crate::demand::SUFFIX_MARKER;
+use crate::demand::{SUFFIX_MARKER, decode_count};
 use crate::message::Messages;
 use crate::options::ExecutionOptions;
 use crate::sort::sort_by_radix;
@@ -25,18 +32,39 @@ const TYPICAL_RELEASE_BYTES: usize = 4;
 /// Starts a suffix after renewals. Its low bit is set if the source has demands.
 const SHORT_MARKER: u8 = SUFFIX_MARKER - 1;
 
-/// Appends the releases of `link_indices`, which are links of `demands`, to the next pass's `messages`.
+const IS_WIDE: u64 = 1;
+const IS_HELD_CHANGE: u64 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Release {
+    pub amount: u128,
+    /// 1 under rules without counts.
+    pub count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SuffixRecord {
+    Release(Release),
+    HeldChange(HeldChange),
+}
+
+/// Appends the releases of `link_indices`, which are links of `demands`, and the unsent held changes
+/// to the next pass's `messages`.
 pub fn append_releases(
     messages: Messages,
-    demands: &CombinedDemands,
+    demands: &mut CombinedDemands,
     link_indices: &[u32],
     options: ExecutionOptions,
 ) -> Messages {
     let has_demands = !messages.is_empty();
-    if link_indices.is_empty() && !has_demands {
+    let held_changes = demands.held_changes.take_changes();
+    if link_indices.is_empty() && held_changes.is_empty() && !has_demands {
         return messages;
     }
-    let CombinedDemands { layout, links, .. } = demands;
+    let demands @ CombinedDemands { layout, links, .. } = &*demands;
+    let locate_change = |(index, change)| (layout.locate_demand(index), change);
+    let mut held_changes = Vec::from_iter(held_changes.into_iter().map(locate_change));
+    held_changes.sort_unstable_by_key(|entry| entry.0);
     let get_release =
         |&index: &u32| (layout.get_entry_number(links[index as usize].demand_index), index);
     let mut releases: Vec<(u32, u32)> = link_indices.iter().map(get_release).collect();
@@ -44,12 +72,13 @@ pub fn append_releases(
     let get_amount = |&(_, index): &(u32, u32)| {
         demands.get_amounts(links[index as usize].amount)[Limit::Cap as usize]
     };
-    let mut unsent = &releases[..];
+    let (mut unsent, mut unsent_changes) = (&releases[..], &held_changes[..]);
     let write_suffix = |owner: ShardId, message_length: usize, output: &mut Vec<u8>| {
         let entries = layout.get_entry_range(owner);
         let count = unsent.iter().take_while(|release| (release.0 as usize) < entries.end).count();
+        let change_count = unsent_changes.iter().take_while(|entry| entry.0.0 == owner).count();
         if options.has_renewals() {
-            if count > 0 || (has_demands && message_length == 0) {
+            if count + change_count > 0 || (has_demands && message_length == 0) {
                 output.push(SHORT_MARKER | u8::from(has_demands));
             }
         } else if has_demands || count > 0 {
@@ -58,39 +87,70 @@ pub fn append_releases(
         let mut previous_number = entries.start as u32;
         for releases in unsent[..count].chunk_by(|left, right| left.0 == right.0) {
             let (number, amount) = (releases[0].0, releases.iter().map(get_amount).sum());
-            push_release(number - previous_number, amount, output);
+            let release = Release { amount, count: releases.len() as u32 };
+            push_release(number - previous_number, release, options.has_counts(), output);
             previous_number = number;
         }
-        unsent = &unsent[count..];
+        for ((_, entry_index), change) in &unsent_changes[..change_count] {
+            push_held_change(*entry_index, change, output);
+        }
+        (unsent, unsent_changes) = (&unsent[count..], &unsent_changes[change_count..]);
     };
     messages.append_suffixes(releases.len() * TYPICAL_RELEASE_BYTES, write_suffix)
 }
 
 #[inline(always)]
-fn push_release(index_difference: u32, amount: u128, output: &mut Vec<u8>) {
+fn push_release(
+    index_difference: u32,
+    Release { amount, count }: Release,
+    has_counts: bool,
+    output: &mut Vec<u8>,
+) {
     let high_half = (amount >> 64) as u64;
-    push_varint(u64::from(index_difference) << 1 | u64::from(high_half != 0), output);
+    let word = u64::from(index_difference) << get_flag_count(has_counts);
+    push_varint(word | if high_half != 0 { IS_WIDE } else { 0 }, output);
     push_varint(amount as u64, output);
     if high_half != 0 {
         push_varint(high_half, output);
     }
+    if has_counts {
+        push_varint(count.into(), output);
+    }
 }
 
-/// Calls `visit` with the entry index and the amount of each release in `suffix`. Returns whether
-/// its source has demands.
+fn push_held_change(entry_index: u32, change: &HeldChange, output: &mut Vec<u8>) {
+    push_varint(u64::from(entry_index) << get_flag_count(true) | IS_HELD_CHANGE, output);
+    encode_into(change, output);
+}
+
+#[inline(always)]
+fn get_flag_count(has_counts: bool) -> u32 {
+    1 + u32::from(has_counts)
+}
+
+/// Calls `visit` with each record in `suffix` and its entry index. Returns whether the source has
+/// demands.
 #[inline]
-pub fn visit_releases(
+pub fn visit_suffix(
     suffix: &[u8],
-    mut visit: impl FnMut(u32, u128) -> Result<(), DecodeError>,
+    has_counts: bool,
+    mut visit: impl FnMut(u32, SuffixRecord) -> Result<(), DecodeError>,
 ) -> Result<bool, DecodeError> {
     let (&has_demands, mut input) = suffix.split_first().ok_or(DecodeError::Truncated)?;
     let mut entry_index = 0u32;
     while !input.is_empty() {
         let word = decode_varint(&mut input)?;
-        entry_index = entry_index.saturating_add((word >> 1).try_into().unwrap_or(u32::MAX));
+        let index = (word >> get_flag_count(has_counts)).try_into().unwrap_or(u32::MAX);
+        if has_counts && word & IS_HELD_CHANGE != 0 {
+            visit(index, SuffixRecord::HeldChange(decode_prefix(&mut input)?))?;
+            continue;
+        }
+        entry_index = entry_index.saturating_add(index);
         let low_half = decode_varint(&mut input)?;
-        let high_half = if word & 1 != 0 { decode_varint(&mut input)? } else { 0 };
-        visit(entry_index, u128::from(high_half) << 64 | u128::from(low_half))?;
+        let high_half = if word & IS_WIDE != 0 { decode_varint(&mut input)? } else { 0 };
+        let amount = u128::from(high_half) << 64 | u128::from(low_half);
+        let count = decode_count(&mut input, has_counts)?;
+        visit(entry_index, SuffixRecord::Release(Release { amount, count }))?;
     }
     Ok(has_demands & 1 != 0)
 }
@@ -99,24 +159,46 @@ pub fn visit_releases(
 mod tests {
     use super::*;
 
-    fn decode_releases(suffix: &[u8]) -> Result<(bool, Vec<(u32, u128)>), DecodeError> {
-        let mut releases = Vec::new();
-        let has_demands = visit_releases(suffix, |entry_index, amount| {
-            releases.push((entry_index, amount));
+    fn decode_suffix(
+        suffix: &[u8],
+        has_counts: bool,
+    ) -> Result<(bool, Vec<(u32, SuffixRecord)>), DecodeError> {
+        let mut records = Vec::new();
+        let has_demands = visit_suffix(suffix, has_counts, |entry_index, record| {
+            records.push((entry_index, record));
             Ok(())
         })?;
-        Ok((has_demands, releases))
+        Ok((has_demands, records))
     }
 
     #[test]
     fn amounts_of_both_widths_round_trip_and_reject_truncation() {
-        let mut suffix = vec![1];
-        for (index_difference, amount) in [(0, 5), (300, u64::MAX.into()), (1, 7 << 64)] {
-            push_release(index_difference, amount, &mut suffix);
+        for (has_counts, count) in [(false, 1), (true, 1), (true, 300)] {
+            let (mut suffix, mut expected) = (vec![1], Vec::new());
+            for (index_difference, entry_index, amount) in
+                [(0, 0, 5), (300, 300, u64::MAX.into()), (1, 301, 7 << 64)]
+            {
+                push_release(index_difference, Release { amount, count }, has_counts, &mut suffix);
+                expected.push((entry_index, SuffixRecord::Release(Release { amount, count })));
+            }
+            assert_eq!(decode_suffix(&suffix, has_counts), Ok((true, expected)));
+            assert_eq!(
+                decode_suffix(&suffix[..suffix.len() - 1], has_counts),
+                Err(DecodeError::Truncated)
+            );
+            assert_eq!(decode_suffix(&[0], has_counts), Ok((false, Vec::new())));
         }
-        let expected = vec![(0, 5), (300, u64::MAX.into()), (301, 7 << 64)];
-        assert_eq!(decode_releases(&suffix), Ok((true, expected)));
-        assert_eq!(decode_releases(&suffix[..suffix.len() - 1]), Err(DecodeError::Truncated));
-        assert_eq!(decode_releases(&[0]), Ok((false, Vec::new())));
+    }
+
+    #[test]
+    fn held_change_round_trips_after_a_release_of_a_later_entry() {
+        let release = Release { amount: 5, count: 2 };
+        let change = HeldChange { captured: u64::MAX, released: 9, restored: [0, 9] };
+        let mut suffix = vec![0];
+        push_release(70, release, true, &mut suffix);
+        push_held_change(3, &change, &mut suffix);
+        let expected =
+            vec![(70, SuffixRecord::Release(release)), (3, SuffixRecord::HeldChange(change))];
+        assert_eq!(decode_suffix(&suffix, true), Ok((false, expected)));
     }
 }

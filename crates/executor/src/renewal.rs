@@ -12,17 +12,19 @@
 //! | rank | one byte |
 //! | entry index | a varint |
 //! | the smallest delta and `total - smallest`, or 0 and [`WideAmounts`] | as in a demand |
+//! | from rules version 5 on, the number of deltas | a varint |
 
 use mergeledger_protocol::varint::{decode_varint, push_varint};
 use mergeledger_protocol::{DecodeError, encode_into};
-use mergeledger_types::{AccountId, AssetId, ShardCount};
+use mergeledger_types::{AccountId, AssetId};
 
 use crate::combiner::CombinedDemands;
-use crate::delta::Side;
-use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts};
+use crate::delta::{DemandKind, Side};
+use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts, decode_count};
 use crate::grants::LimitedDemands;
 use crate::inbox::{Inbox, Message};
 use crate::message::{Messages, MessagesBuilder};
+use crate::options::ExecutionOptions;
 use crate::owner::Owner;
 use crate::priority::{Rank, ShardSequence, Tier};
 use crate::requester::{UndecidedPayment, UndecidedPayments};
@@ -38,6 +40,7 @@ struct Renewal {
     demand_index: u32,
     tier: Tier,
     amounts: WideAmounts,
+    count: u32,
 }
 
 impl RenewedPayments {
@@ -51,17 +54,24 @@ impl RenewedPayments {
         links.for_each(|link| self.limited.prefetch_number(link.demand_index));
     }
 
-    pub fn encode_renewals(&self, demands: &CombinedDemands, shard_count: ShardCount) -> Messages {
+    pub fn encode_renewals(
+        &self,
+        demands: &CombinedDemands,
+        options: ExecutionOptions,
+    ) -> Messages {
         let mut builder = MessagesBuilder::default();
-        for Renewal { demand_index, tier, amounts } in self.combine_deltas(demands) {
+        for Renewal { demand_index, tier, amounts, count } in self.combine_deltas(demands) {
             let (owner, entry_index) = demands.layout.locate_demand(demand_index);
             builder.write_record(owner, |output| {
                 output.push(demands.keys[demand_index as usize].class.get_rank().with_tier(tier).0);
                 push_varint(entry_index.into(), output);
                 push_amounts(amounts, output);
+                if options.has_counts() {
+                    push_varint(count.into(), output);
+                }
             });
         }
-        builder.build_messages(shard_count)
+        builder.build_messages(options.shard_count)
     }
 
     fn combine_deltas(&self, demands: &CombinedDemands) -> Vec<Renewal> {
@@ -85,10 +95,11 @@ impl RenewedPayments {
             let slot = &mut slots[self.limited.get_number(link.demand_index)][tier.to_index()];
             if *slot == 0 {
                 let amounts = WideAmounts::default();
-                renewals.push(Renewal { demand_index: link.demand_index, tier, amounts });
+                renewals.push(Renewal { demand_index: link.demand_index, tier, amounts, count: 0 });
                 *slot = renewals.len() as u32;
             }
-            let totals = &mut renewals[*slot as usize - 1].amounts;
+            let Renewal { amounts: totals, count, .. } = &mut renewals[*slot as usize - 1];
+            *count += 1;
             for (total, amount) in totals.iter_mut().zip(demands.get_amounts(link.amount)) {
                 total.add_amount(amount);
             }
@@ -111,6 +122,7 @@ fn push_amounts(amounts @ [net, gross]: WideAmounts, output: &mut Vec<u8>) {
 pub fn decode_renewals<'a>(
     inbox: &'a Inbox,
     owner: &Owner,
+    has_counts: bool,
 ) -> Result<ReceivedDemands<'a>, DecodeError> {
     let mut received = ReceivedDemands::default();
     let order = owner.get_shard_order(ShardSequence::Interleaved);
@@ -121,8 +133,19 @@ pub fn decode_renewals<'a>(
             input = &input[1..];
             let entry_index = decode_varint(&mut input)?.try_into().unwrap_or(u32::MAX);
             let amounts = decode_amounts(&mut input, &mut received.wide_amounts)?;
-            let (account, asset, side) = (AccountId(0), AssetId(0), Side::Debit);
-            rank.push(ReceivedDemand { account, amounts, asset, entry_index, source, side });
+            let count = decode_count(&mut input, has_counts)?;
+            let (account, asset, side, kind) =
+                (AccountId(0), AssetId(0), Side::Debit, DemandKind::Payment);
+            rank.push(ReceivedDemand {
+                account,
+                amounts,
+                asset,
+                entry_index,
+                count,
+                source,
+                side,
+                kind,
+            });
         }
         let suffix_length = input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
         if suffix_length > 0 {
@@ -132,10 +155,10 @@ pub fn decode_renewals<'a>(
     // In a loop of its own, the cache misses overlap.
     for demand in received.ranks.iter_mut().flatten() {
         let target = owner.find_target(demand.source, demand.entry_index)?;
-        if target.get_usage_index() >= owner.get_usage_count() {
-            return Err(DecodeError::Malformed("renewal names a refused demand"));
+        if target.get_usage_index() >= owner.get_usage_count() || target.get_kind().settles_hold() {
+            return Err(DecodeError::Malformed("renewal names a demand without a reservation"));
         }
-        demand.side = target.get_side();
+        (demand.side, demand.kind) = (target.get_side(), target.get_kind());
     }
     Ok(received)
 }

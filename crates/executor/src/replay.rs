@@ -2,7 +2,7 @@
 //!
 //! Each *source* shard of the backup has a checkpoint at a block of its own. An outcome applies to an
 //! account if it is later than the checkpoint of that account's source shard. The *target* shards
-//! may have another count. Balance changes commute, and limit updates are sorted before they apply,
+//! may have another count. Changes of balances and held amounts commute, and limit updates are sorted before they apply,
 //! so the outcomes may come in any order. That order decides only the accounts' indices.
 //! Period usage takes a [second pass](crate::period_recount).
 
@@ -14,12 +14,15 @@ use std::ops::Range;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Limits, LimitsPatch,
-    PaymentId, RecordView, ShardCount, ShardId,
+    PaymentId, ShardCount, ShardId,
 };
 
 use crate::effects::Supply;
 use crate::hash::HashSeed;
-use crate::period_recount::{BlockTime, PeriodRecount, Transition, have_equal_counters};
+use crate::period_changes::{Counters, PeriodChange};
+use crate::period_recount::{
+    BlockTime, PeriodRecount, Transition, collect_usage_entries, have_equal_counters,
+};
 use crate::priority::compute_first_shard;
 use crate::state::LedgerState;
 
@@ -54,10 +57,12 @@ struct Target {
     differences: Vec<i64>,
     /// For accounts whose creation is in a source shard that has not been replayed yet.
     pending_differences: BTreeMap<AccountId, i64>,
+    /// Modulo 2^64, and never 0. They are applied once all accounts exist.
+    held_differences: BTreeMap<AccountId, u64>,
     recount: PeriodRecount,
 }
 
-/// A [`Replay`] whose balances and limits are final.
+/// A [`Replay`] whose balances, held amounts and limits are final.
 pub struct UsageReplay(Replay);
 
 struct Update {
@@ -92,6 +97,7 @@ impl Replay {
                 changed_accounts: Vec::new(),
                 differences: Vec::new(),
                 pending_differences: BTreeMap::new(),
+                held_differences: BTreeMap::new(),
                 recount: PeriodRecount::default(),
             })
         };
@@ -201,6 +207,13 @@ impl Replay {
             if let BodyView::Other(body) = record.body {
                 self.apply_account_operation(source, decided, record.id, body)?;
             }
+            if let Some(change) = record.get_held_change()
+                && let Some(target) = self.find_target(block, change.account)
+            {
+                let difference =
+                    change.placed.wrapping_sub(change.captured).wrapping_sub(change.released);
+                target.add_held_difference(change.account, difference);
+            }
             for posting in record.iter_postings() {
                 self.change_balance(block, posting.account, posting.amount);
                 if let Some(change) = Supply::from_posting(posting)
@@ -228,6 +241,7 @@ impl Replay {
             let target = self.targets[shard.to_index()].as_mut().expect("an update has a target");
             apply_updates(target, updates, start_block)?;
         }
+        self.targets.iter_mut().flatten().try_for_each(Target::apply_held_differences)?;
         Ok(UsageReplay(self))
     }
 
@@ -254,11 +268,12 @@ impl Replay {
                     target.insert_account(Account { balance: 0, ..account })?;
                 }
             }
-            Body::Hold(_) | Body::Settlement(_) => {} // PENDING(accounts)
             Body::Transfer { .. }
             | Body::Mint(_)
             | Body::Burn(_)
             | Body::Sweep(_)
+            | Body::Hold(_)
+            | Body::Settlement(_)
             | Body::Cancel => {}
         }
         Ok(())
@@ -304,21 +319,20 @@ impl UsageReplay {
 
     pub fn apply_block(&mut self, decided: &DecidedBlock) {
         let (replay, &DecidedBlock { block, timestamp_micros, .. }) = (&mut self.0, decided);
-        let mut postings_by_shard = BTreeMap::<_, Vec<_>>::new();
-        for posting in decided.iter_records().flat_map(RecordView::iter_postings) {
-            if posting.counts_for_periods && replay.find_target(block, posting.account).is_some() {
-                let shard = replay.get_target_count().get_account_shard(posting.account);
-                postings_by_shard.entry(shard).or_default().push(posting);
+        let (mut entries_by_shard, mut entries) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for record in decided.iter_records().filter(|record| record.refusal.is_none()) {
+            collect_usage_entries(record, &mut entries);
+            for &entry in &entries {
+                if replay.find_target(block, entry.account).is_some() {
+                    let shard = replay.get_target_count().get_account_shard(entry.account);
+                    entries_by_shard.entry(shard).or_default().push(entry);
+                }
             }
         }
-        for (shard, postings) in postings_by_shard {
+        for (shard, entries) in entries_by_shard {
             let Target { state, recount, .. } =
-                replay.targets[shard.to_index()].as_mut().expect("a posting has a target");
-            recount.add_postings(
-                &mut state.table,
-                BlockTime { block, timestamp_micros },
-                &postings,
-            );
+                replay.targets[shard.to_index()].as_mut().expect("an entry has a target");
+            recount.add_entries(&mut state.table, BlockTime { block, timestamp_micros }, &entries);
         }
     }
 
@@ -368,6 +382,27 @@ impl Target {
         differences.clear();
     }
 
+    fn add_held_difference(&mut self, account: AccountId, difference: u64) {
+        let sum = self.held_differences.remove(&account).unwrap_or(0).wrapping_add(difference);
+        if sum != 0 {
+            self.held_differences.insert(account, sum);
+        }
+    }
+
+    fn apply_held_differences(&mut self) -> Result<(), ReplayError> {
+        for (account, held) in std::mem::take(&mut self.held_differences) {
+            let missing = ReplayError::Inconsistent(account, "has holds, but is never created");
+            let index = self.state.table.find_index(account).ok_or(missing)?;
+            let zero = Counters::default();
+            self.state.table.apply_period_changes(&[PeriodChange::new(
+                index,
+                &zero,
+                &Counters { held, ..zero },
+            )]);
+        }
+        Ok(())
+    }
+
     fn into_checkpoint(
         self,
         block: BlockNumber,
@@ -379,7 +414,7 @@ impl Target {
         let account_count = self.state.table.get_account_count();
         let state = LedgerState { block, timestamp_micros, account_count, ..self.state };
         for account in (0..account_count).map(|index| state.table.get_account(index)) {
-            if !(account.limits.floor..=account.limits.ceiling).contains(&account.balance) {
+            if !account.is_within_limits() {
                 return Err(ReplayError::Inconsistent(account.id, "is outside its limits"));
             }
         }

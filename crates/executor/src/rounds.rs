@@ -11,7 +11,7 @@ use crate::message::{Grant, MessagesBuilder, Outbox};
 use crate::options::ExecutionOptions;
 use crate::owner::Owner;
 use crate::priority::ShardSequence;
-use crate::release::{append_releases, visit_releases};
+use crate::release::{SuffixRecord, append_releases, visit_suffix};
 use crate::renewal::{RenewedPayments, decode_renewals};
 use crate::requester::Requester;
 use crate::selection::{Exclusions, decide_payments};
@@ -52,16 +52,16 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     let StepInput { step, options, inbox, table, owner, .. } = input;
     let is_renewal = step > 0 && options.has_renewals();
     let received = if is_renewal {
-        decode_renewals(inbox, owner)?
+        decode_renewals(inbox, owner, options.has_counts())?
     } else {
-        owner.decode_demands(inbox, ShardSequence::Interleaved)?
+        owner.decode_demands(inbox, ShardSequence::Interleaved, options.has_counts())?
     };
     let mut records = MessagesBuilder::default();
     if step == 0 {
         for (source, refusal) in owner.apply_account_operations::<Grant>(table, &received)? {
             records.push_record(source, &refusal);
         }
-    } else if !apply_releases(owner, &received)? {
+    } else if !apply_releases(owner, table, &received, options)? {
         return check_divided_accounts(owner, table).map(|()| None);
     } else if step / ROUND_COUNT == options.max_pass_count {
         let expected = 0..options.max_pass_count;
@@ -78,12 +78,24 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 }
 
 /// Returns whether any shard has demands, which is equal on all shards.
-fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool, DecodeError> {
+fn apply_releases(
+    owner: &mut Owner,
+    table: &AccountTable,
+    received: &ReceivedDemands,
+    options: ExecutionOptions,
+) -> Result<bool, DecodeError> {
     let (mut releases, mut has_demands) = (Vec::new(), received.get_demand_count() > 0);
     releases.reserve(received.suffixes.iter().map(|suffix| suffix.1.len() / 2).sum());
     for &(source, suffix) in &received.suffixes {
-        has_demands |= visit_releases(suffix, |entry_index, amount| {
-            releases.push((owner.prefetch_entry(source, entry_index)?, amount));
+        has_demands |= visit_suffix(suffix, options.has_counts(), |entry_index, record| {
+            match record {
+                SuffixRecord::Release(release) => {
+                    releases.push((owner.prefetch_entry(source, entry_index)?, release))
+                }
+                SuffixRecord::HeldChange(change) => {
+                    owner.add_held_change(table, owner.find_target(source, entry_index)?, change)?
+                }
+            }
             Ok(())
         })?;
     }
@@ -109,11 +121,11 @@ fn handle_grants(input: StepInput) -> Result<Outbox, DecodeError> {
         .extend(undecided.payments.iter().map(|payment| (payment.position, Disposition::Deferred)));
     let messages = if options.has_renewals() {
         let renewed = requester.renewed.insert(RenewedPayments { undecided, limited });
-        let messages = renewed.encode_renewals(&requester.demands, options.shard_count);
-        append_releases(messages, &requester.demands, &released_links, options)
+        let messages = renewed.encode_renewals(&requester.demands, options);
+        append_releases(messages, &mut requester.demands, &released_links, options)
     } else {
-        let (messages, previous) = requester.start_later_pass(worklist, &undecided, options);
-        append_releases(messages, &previous, &released_links, options)
+        let (messages, mut previous) = requester.start_later_pass(worklist, &undecided, options);
+        append_releases(messages, &mut previous, &released_links, options)
     };
     Ok(Outbox::from_messages(messages))
 }

@@ -10,7 +10,7 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_types::Refusal;
 
 use crate::combiner::CombinedDemands;
-use crate::delta::{Limit, Side};
+use crate::delta::{DemandKind, Limit, Side};
 use crate::grants::{Grants, LimitedDemands, is_short_grant};
 use crate::inbox::Inbox;
 use crate::priority::{Rank, Tier};
@@ -42,7 +42,7 @@ pub struct Exclusions {
 /// Decides the payments of `renewed`, or else all of the requester's. Adds the refusals to
 /// `dispositions`. A payment that is neither refused nor undecided committed.
 pub fn decide_payments(
-    requester: &Requester,
+    requester: &mut Requester,
     renewed: Option<RenewedPayments>,
     inbox: &Inbox,
     dispositions: &mut Vec<(Position, Disposition)>,
@@ -51,6 +51,9 @@ pub fn decide_payments(
     let (undecided, limited) = renewed.map(|renewed| (renewed.undecided, renewed.limited)).unzip();
     let mut limited = limited.unwrap_or_default();
     let grants = Grants::decode(requester, inbox, &mut limited, dispositions)?;
+    for &(demand_index, starts) in &grants.debit_starts {
+        requester.demands.held_changes.set_starts(demand_index, starts);
+    }
     if grants.are_all_full() {
         return Ok(Exclusions::default());
     }
@@ -95,6 +98,15 @@ struct BudgetedDelta {
     demand_index: u32,
     /// As in its link.
     amount: u64,
+    kind: DemandKind,
+}
+
+impl BudgetedDelta {
+    /// Indexed by [`Limit`].
+    #[inline(always)]
+    fn get_amounts(&self, demands: &CombinedDemands) -> [u128; Limit::COUNT] {
+        self.kind.compute_limit_amounts(demands.get_amounts(self.amount))
+    }
 }
 
 /// A payment that needs a short grant.
@@ -137,18 +149,20 @@ impl<'a> Selection<'a> {
             for link in get_slice(&demands.links, &links) {
                 let (demand_index, amount) = (link.demand_index, link.amount);
                 let grant_index = selection.grants.first_indices[limited.get_number(demand_index)];
-                selection.deltas[delta_count] = BudgetedDelta { grant_index, demand_index, amount };
+                selection.deltas[delta_count] =
+                    BudgetedDelta { grant_index, demand_index, amount, kind: DemandKind::Payment };
                 delta_count += usize::from(grant_index != 0);
             }
             let (mut rank, mut needs_short_grant) = (Rank(0), false);
             for delta in &mut selection.deltas[first_delta..delta_count] {
                 let class = demands.keys[delta.demand_index as usize].class;
                 delta.grant_index += class.get_side() as u32;
+                delta.kind = class.get_kind();
                 rank = tier.map_or(class.get_rank(), |tier| class.get_rank().with_tier(tier));
-                let [headroom, cap] = selection.grants.amounts[delta.grant_index as usize];
-                let has_net_amount = demands.get_amounts(delta.amount)[HEADROOM] > 0;
-                needs_short_grant |=
-                    has_net_amount & is_short_grant(headroom) | is_short_grant(cap);
+                let grants = selection.grants.amounts[delta.grant_index as usize];
+                for (amount, grant) in delta.get_amounts(demands).into_iter().zip(grants) {
+                    needs_short_grant |= (amount > 0) & is_short_grant(grant);
+                }
             }
             let deltas = first_delta as u32..delta_count as u32;
             if needs_short_grant {
@@ -188,9 +202,9 @@ impl<'a> Selection<'a> {
             indices.retain(|&index| {
                 let deltas = self.payments[index as usize].deltas.clone();
                 let is_committed = get_slice(&self.deltas, &deltas).iter().all(|delta| {
-                    let [net_amount, gross_amount] = self.demands.get_amounts(delta.amount);
-                    let [headroom, cap] = self.grants.amounts[delta.grant_index as usize];
-                    (net_amount <= headroom) & (gross_amount <= cap)
+                    let grants = &self.grants.amounts[delta.grant_index as usize];
+                    let pairs = delta.get_amounts(self.demands).into_iter().zip(grants);
+                    pairs.fold(true, |is_within, (amount, &grant)| is_within & (amount <= grant))
                 });
                 if is_committed {
                     has_increased_grant |= self.spend_grants(deltas);
@@ -209,12 +223,15 @@ impl<'a> Selection<'a> {
     fn spend_grants(&mut self, deltas: Range<u32>) -> bool {
         let mut has_increased_grant = false;
         for delta in get_slice(&self.deltas, &deltas) {
-            let [net_amount, gross_amount] = self.demands.get_amounts(delta.amount);
-            let [headroom, cap] = &mut self.grants.amounts[delta.grant_index as usize];
-            *headroom -= net_amount;
-            *cap -= gross_amount;
+            let amounts = delta.get_amounts(self.demands);
+            let grants = &mut self.grants.amounts[delta.grant_index as usize];
+            grants.iter_mut().zip(amounts).for_each(|(grant, amount)| *grant -= amount);
+            if delta.kind == DemandKind::Hold {
+                // The ceiling also bounds held funds.
+                continue;
+            }
             let opposite = &mut self.grants.amounts[delta.grant_index as usize ^ 1][HEADROOM];
-            *opposite += net_amount;
+            *opposite += amounts[HEADROOM];
             has_increased_grant |= is_short_grant(*opposite);
         }
         has_increased_grant
@@ -275,7 +292,7 @@ impl<'a> Selection<'a> {
         let (mut tier, mut first_failure) = (Tier::FIRST, None);
         for delta in get_slice(&self.deltas, &payment.deltas) {
             let side = Side::from_low_bit(delta.grant_index.into());
-            let amounts = self.demands.get_amounts(delta.amount);
+            let amounts = delta.get_amounts(self.demands);
             match self.grants.refusal_rules[delta.grant_index as usize].compute_tier(side, amounts)
             {
                 Ok(delta_tier) => tier = tier.max(delta_tier),

@@ -11,7 +11,7 @@ use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardS
 
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::hash_account;
-use crate::period_changes::PeriodColumns;
+use crate::period_changes::{Counters, PeriodColumns};
 use crate::table::{AccountIndex, AccountTable};
 
 const SUMMARY_PAGE_SIZE: usize = 4096;
@@ -68,7 +68,8 @@ impl BeforeImage {
         for change in period_columns.iter_changes_from(first_index) {
             let position = (change.account_index - first_index) as usize;
             let Some(account) = accounts.get_mut(position) else { break };
-            account.period_usage = change.to_inverse().apply_to_usage(&account.period_usage);
+            Counters { held: account.held, period_usage: account.period_usage } =
+                change.to_inverse().apply_to_counters(&Counters::from(&*account));
         }
         let first_entry = self.previous_limits.partition_point(|entry| entry.0 < first_index);
         for &(index, limits) in &self.previous_limits[first_entry..] {
@@ -147,12 +148,11 @@ impl Snapshot<'_> {
         let PartialSummary { cursor, summary, totals_by_asset } = partial;
         let (accounts, next_cursor) = self.scan_accounts(*cursor, page_size);
         for account in &accounts {
-            let Account { asset, balance, limits, .. } = *account;
+            let Account { asset, balance, .. } = *account;
             let totals = get_totals(totals_by_asset, asset);
             totals.account_count += 1;
             totals.balance_sum += i128::from(balance);
-            summary.limit_violation_count +=
-                u64::from(!(limits.floor..=limits.ceiling).contains(&balance));
+            summary.limit_violation_count += u64::from(!account.is_within_limits());
             summary.account_checksum = summary.account_checksum.wrapping_add(hash_account(account));
         }
         *cursor += accounts.len() as u64;

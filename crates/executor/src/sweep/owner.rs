@@ -8,7 +8,7 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_types::{RefusalReason, ShardId};
 
 use super::message::{DemandRecord, GrantRecord, SweepDemand, SweepGrant};
-use crate::delta::Side;
+use crate::delta::{Limit, Side};
 use crate::inbox::Inbox;
 use crate::owner::Owner;
 use crate::priority::ShardSequence;
@@ -99,25 +99,16 @@ fn compute_unused_allowance(
     table: &AccountTable,
 ) -> Result<SweepGrant, DecodeError> {
     let (account, used_amounts) = owner.get_usage(table, usage_index);
-    let ([debits, credits], limits) = (used_amounts.map(u128::cast_signed), account.limits);
-    let [swept_debits, swept_credits] = owner.get_swept_amounts(usage_index).map(i128::from);
-    let balance = i128::from(account.balance) + credits - debits;
-    let (headroom, cap, used_amount) = match side {
-        Side::Debit => {
-            (balance - swept_credits - i128::from(limits.floor), limits.debit_cap_per_block, debits)
-        }
-        Side::Credit => (
-            i128::from(limits.ceiling) - (balance + swept_debits),
-            limits.credit_cap_per_block,
-            credits,
-        ),
-    };
-    let allowance = cap.map_or(headroom, |cap| headroom.min(i128::from(cap) - used_amount));
+    let [swept_debits, swept_credits] = used_amounts.extension.swept_amounts.map(i128::from);
+    let [headroom, cap, ..] = used_amounts.compute_unused_allowances(&account, side);
+    let allowance = cap.min(headroom - [swept_credits, swept_debits][side as usize]);
+    let net_debits = used_amounts.compute_limit_amounts(Side::Debit)[Limit::Headroom as usize];
+    let available = i128::from(account.get_available()) - net_debits;
     let error = |_| DecodeError::Malformed("the block's payments exceed an allowance");
     Ok(SweepGrant {
         amount: 0,
         unused_allowance: allowance.try_into().map_err(error)?,
-        balance: (balance - swept_credits).max(0).try_into().map_err(error)?,
+        balance: (available - swept_credits).max(0).try_into().map_err(error)?,
         preceding_amount: 0,
     })
 }

@@ -8,7 +8,8 @@ use std::ops::Range;
 use mergeledger_types::{Account, AccountId, PeriodUsage};
 
 use super::{AccountIndex, AccountTable};
-use crate::hash::{hash_account, hash_period_usage, mix_words};
+use crate::hash::{hash_account, hash_counters, mix_words};
+use crate::period_changes::Counters;
 
 /// The verification of one account reads this many records.
 const GROUP_ACCOUNT_COUNT: usize = 8;
@@ -89,14 +90,14 @@ impl AccountTable {
 
 #[inline(always)]
 fn compute_term(index: AccountIndex, account: &Account) -> u64 {
-    hash_account(&Account { balance: 0, period_usage: PeriodUsage::default(), ..*account })
+    hash_account(&Account { balance: 0, held: 0, period_usage: PeriodUsage::default(), ..*account })
         .wrapping_add(weigh_balance(index, account.balance))
-        .wrapping_add(weigh_period_usage(index, &account.period_usage))
+        .wrapping_add(weigh_counters(index, &account.into()))
 }
 
 #[inline(always)]
-pub fn weigh_period_usage(index: AccountIndex, usage: &PeriodUsage) -> u64 {
-    weigh_balance(index, hash_period_usage(usage).cast_signed())
+pub fn weigh_counters(index: AccountIndex, counters: &Counters) -> u64 {
+    weigh_balance(index, hash_counters(counters).cast_signed())
 }
 
 /// The weight is odd, so every change of one balance changes the checksum.
@@ -177,8 +178,8 @@ mod tests {
         table.periods.set_usage(0, &corrupt_usage);
         table.apply_period_changes(&[PeriodChange::new(
             0,
-            &corrupt_usage,
-            &PeriodUsage::new(1, [1, 0, 5, 0]),
+            &Counters { held: 0, period_usage: corrupt_usage },
+            &Counters { held: 0, period_usage: PeriodUsage::new(1, [1, 0, 5, 0]) },
         )]);
         assert!(catch_unwind(AssertUnwindSafe(|| table.verify_accounts(0..1))).is_err());
     }
@@ -189,10 +190,10 @@ mod tests {
             ceiling in any::<Option<i64>>(),
             [debit_cap_per_block, credit_cap_per_block] in any::<[Option<u64>; 2]>(),
             [debits_frozen, credits_frozen] in any::<[bool; 2]>(),
-            periods in prop::option::of((any::<[Option<u64>; 4]>(), -86_399..86_400)),
+            periods in prop::option::of((any::<[Option<u64>; 4]>(), any::<[Option<u32>; 2]>(), -86_399..86_400)),
         ) -> Limits {
             let ceiling = ceiling.unwrap_or(i64::MAX);
-            let periods = periods.map(|(caps, offset)| PeriodLimits::new(caps, offset)).unwrap_or_default();
+            let periods = periods.map(|(caps, counts, offset)| PeriodLimits::new(caps, offset).with_count_limits(counts)).unwrap_or_default();
             Limits { floor, ceiling, debit_cap_per_block, credit_cap_per_block, debits_frozen, credits_frozen, periods }
         }
     }
@@ -216,15 +217,20 @@ mod tests {
                     (4, _) => {
                         let mut bytes = Vec::new();
                         table.encode_accounts(0..account_count, &mut bytes);
+                        let expected = Vec::from_iter((0..account_count).map(|index| table.get_account(index)));
                         table.truncate_accounts(0);
                         table.decode_accounts(&mut &bytes[..]).unwrap();
+                        prop_assert!((0..account_count).map(|index| table.get_account(index)).eq(expected));
                     }
                     (5, Some(index)) => {
                         let amounts = limits.periods.get_caps().map(Option::unwrap_or_default);
-                        let usage = PeriodUsage::new(limits.periods.utc_offset_seconds, amounts);
-                        let change = PeriodChange::new(index, &table.get_account(index).period_usage, &usage);
-                        table.apply_period_changes(&[change]);
-                        prop_assert_eq!(table.get_account(index).period_usage, usage);
+                        let counts = limits.periods.get_count_limits().map(Option::unwrap_or_default);
+                        let mut period_usage = PeriodUsage::new(limits.periods.utc_offset_seconds, amounts).with_counts(counts);
+                        period_usage.debit_start_overrides_micros = [amounts[1], amounts[3]];
+                        let counters = Counters { held: limits.debit_cap_per_block.unwrap_or(0), period_usage };
+                        let expected = Account { held: counters.held, period_usage, ..table.get_account(index) };
+                        table.apply_period_changes(&[PeriodChange::new(index, &(&table.get_account(index)).into(), &counters)]);
+                        prop_assert_eq!(table.get_account(index), expected);
                     }
                     _ => {
                         let (id, reference) = (AccountId(u64::from(selector % 256)), reference.unwrap_or(0));

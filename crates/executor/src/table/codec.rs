@@ -1,20 +1,48 @@
 //! The encoding of consecutive accounts, shared by checkpoints and effects.
 //!
 //! It is the account count, and then for each chunk the columns of ID, balance, floor, asset and
-//! flags, followed by the details, and then the period limits and usage, of each account that has them.
+//! flags, followed by the [`Details`], the period limits and usage, and the held amount, of each
+//! account that has them.
 
 use std::ops::Range;
 
-use bytemuck::Zeroable;
 use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
-use mergeledger_types::AccountId;
+use mergeledger_types::{Account, AccountId, AssetId, Limits};
+use serde::{Deserialize, Serialize};
 
-use super::record::{Details, FLAG_MASK, Record};
+use super::record::{
+    CREDITS_FROZEN, DEBITS_FROZEN, FLAG_MASK, HAS_CEILING, HAS_CREDIT_CAP, HAS_DEBIT_CAP, HAS_HELD,
+    HAS_PERIODS,
+};
 use super::{AccountIndex, AccountTable};
 
 /// Keeps a chunk in the L1 cache for all columns, and confines the width of an outlier to it.
 const CHUNK_ACCOUNT_COUNT: usize = 512;
+
+/// The encoded flags are those of the record, except for these two.
+const HAS_ENCODED_REFERENCE: u32 = HAS_HELD;
+const HAS_ENCODED_HELD: u32 = FLAG_MASK + 1;
+const HAS_DETAILS: u32 = HAS_CEILING | HAS_DEBIT_CAP | HAS_CREDIT_CAP | HAS_ENCODED_REFERENCE;
+
+/// A field without its flag is 0.
+#[derive(Default, Serialize, Deserialize)]
+struct Details {
+    ceiling: i64,
+    block_caps: [u64; 2],
+    reference: [u64; 2],
+}
+
+impl Details {
+    fn new(&Account { limits, reference, .. }: &Account) -> Self {
+        Self {
+            ceiling: if limits.ceiling == i64::MAX { 0 } else { limits.ceiling },
+            block_caps: [limits.debit_cap_per_block, limits.credit_cap_per_block]
+                .map(Option::unwrap_or_default),
+            reference: [reference as u64, (reference >> 64) as u64],
+        }
+    }
+}
 
 /// Maps `i64` to `u64` in order, so that a column of small values of both signs is narrow.
 #[inline]
@@ -36,19 +64,43 @@ impl AccountTable {
             encode_column(chunk.iter().map(|record| encode_signed(record.balance)), output);
             encode_column(chunk.iter().map(|record| encode_signed(record.floor)), output);
             encode_column(chunk.iter().map(|record| u64::from(record.asset)), output);
-            encode_column(chunk.iter().map(|record| u64::from(record.state & FLAG_MASK)), output);
-            for (index, record) in (first_index..).zip(chunk) {
-                if record.has_details() {
-                    encode_into(&self.details[index], output);
-                }
-                if record.has_periods() {
-                    encode_into(&self.periods.get_limits(index), output);
-                    encode_into(&self.periods.get_usage(index), output);
-                }
+            let chunk_indices = first_index..first_index + chunk.len();
+            encode_column(
+                chunk_indices.clone().map(|index| self.encode_flags(index).into()),
+                output,
+            );
+            for index in chunk_indices {
+                self.encode_optional_fields(index, output);
             }
             first_index += chunk.len();
         }
         self.verify_accounts(indices);
+    }
+
+    #[inline(always)]
+    fn encode_flags(&self, index: usize) -> u32 {
+        let flags = self.records[index].state & FLAG_MASK;
+        flags & !HAS_HELD
+            | if flags & HAS_HELD != 0 { HAS_ENCODED_HELD } else { 0 }
+            | if self.details.get_reference(index) != 0 { HAS_ENCODED_REFERENCE } else { 0 }
+    }
+
+    #[inline(always)]
+    fn encode_optional_fields(&self, index: usize, output: &mut Vec<u8>) {
+        let flags = self.encode_flags(index);
+        if flags & (HAS_DETAILS | HAS_PERIODS | HAS_ENCODED_HELD) == 0 {
+            return;
+        }
+        let account = self.get_account(index as AccountIndex);
+        if flags & HAS_DETAILS != 0 {
+            encode_into(&Details::new(&account), output);
+        }
+        if flags & HAS_PERIODS != 0 {
+            encode_into(&(account.limits.periods, account.period_usage), output);
+        }
+        if flags & HAS_ENCODED_HELD != 0 {
+            encode_into(&account.held, output);
+        }
     }
 
     /// Appends the accounts at the start of `input`. After an error, some may have been appended.
@@ -72,21 +124,29 @@ impl AccountTable {
         let flags = Column::decode(input, account_count)?;
         (0..account_count).for_each(|row| self.prefetch_id(AccountId(ids.get_value(row))));
         for row in 0..account_count {
-            let mut record = Record {
-                id: ids.get_value(row),
+            let flags = flags.get_value(row) as u32;
+            let has_flag = |flag| flags & flag != 0;
+            let Details { ceiling, block_caps, reference: [low, high] } =
+                if has_flag(HAS_DETAILS) { decode_prefix(input)? } else { Details::default() };
+            let (periods, period_usage) =
+                if has_flag(HAS_PERIODS) { decode_prefix(input)? } else { Default::default() };
+            let account = Account {
+                id: AccountId(ids.get_value(row)),
+                asset: AssetId(assets.get_value(row) as u32),
                 balance: decode_signed(balances.get_value(row)),
-                floor: decode_signed(floors.get_value(row)),
-                asset: assets.get_value(row) as u32,
-                state: flags.get_value(row) as u32 & FLAG_MASK,
+                held: if has_flag(HAS_ENCODED_HELD) { decode_prefix(input)? } else { 0 },
+                limits: Limits {
+                    floor: decode_signed(floors.get_value(row)),
+                    ceiling: if has_flag(HAS_CEILING) { ceiling } else { i64::MAX },
+                    debit_cap_per_block: has_flag(HAS_DEBIT_CAP).then_some(block_caps[0]),
+                    credit_cap_per_block: has_flag(HAS_CREDIT_CAP).then_some(block_caps[1]),
+                    debits_frozen: has_flag(DEBITS_FROZEN),
+                    credits_frozen: has_flag(CREDITS_FROZEN),
+                    periods,
+                },
+                reference: u128::from(high) << 64 | u128::from(low),
+                period_usage,
             };
-            let details =
-                if record.has_details() { decode_prefix(input)? } else { Details::zeroed() };
-            let has_periods = record.has_periods();
-            record.set_has_periods(false);
-            let mut account = record.to_account(&[details], &self.periods, 0);
-            if has_periods {
-                (account.limits.periods, account.period_usage) = decode_prefix(input)?;
-            }
             if !self.insert_account(&account) {
                 let message = format!("account {} occurs twice", ids.get_value(row));
                 return Err(DecodeError::InvalidValue(message.into()));

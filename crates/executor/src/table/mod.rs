@@ -7,6 +7,7 @@
 mod array;
 mod checksums;
 mod codec;
+mod details;
 mod index;
 mod periods;
 mod record;
@@ -15,11 +16,12 @@ use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
 pub use self::array::prefetch_value;
 use self::array::{LargeArray, PageSize};
-use self::checksums::{GroupChecksums, weigh_period_usage};
+use self::checksums::{GroupChecksums, weigh_counters};
 pub use self::codec::{decode_signed, encode_signed};
+use self::details::DetailTable;
 use self::index::HashIndex;
-use self::periods::{PeriodTable, get_or_append};
-use self::record::{Details, split_account};
+use self::periods::PeriodTable;
+use self::record::{HAS_HELD, HAS_PERIODS};
 pub use self::record::{MAX_USAGE_COUNT, Record};
 use crate::hash::HashSeed;
 use crate::period_changes::PeriodChange;
@@ -32,8 +34,7 @@ const PREFETCH_DISTANCE: usize = 64;
 
 pub struct AccountTable {
     records: LargeArray<Record>,
-    /// Parallel to `records`, up to the last account that has details.
-    details: LargeArray<Details>,
+    details: DetailTable,
     periods: PeriodTable,
     index: HashIndex,
     checksums: GroupChecksums,
@@ -43,17 +44,17 @@ pub struct AccountTable {
 pub struct FoundAccount<'a> {
     pub index: AccountIndex,
     pub record: &'a mut Record,
-    details: &'a [Details],
+    details: &'a DetailTable,
     periods: &'a PeriodTable,
 }
 
 impl FoundAccount<'_> {
-    /// Returns the account, if its only period cap is that on a day's debits.
+    /// Returns the account, if its only period limits are those on a day's debits.
     #[inline(always)]
     pub fn find_daily_debit_account(&self) -> Option<Account> {
-        let (periods, period_usage) = self.periods.find_daily_debit_cap(self.index as usize)?;
+        let (periods, period_usage) = self.periods.find_daily_debit_limits(self.index as usize)?;
         let mut record = *self.record;
-        record.set_has_periods(false);
+        record.set_flag(HAS_PERIODS, false);
         let account = record.to_account(self.details, self.periods, self.index as usize);
         Some(Account { limits: Limits { periods, ..account.limits }, period_usage, ..account })
     }
@@ -67,7 +68,7 @@ impl FoundAccount<'_> {
 /// Finds a list of accounts. The cache misses overlap if the positions ascend.
 pub struct Lookup<'a> {
     records: &'a mut [Record],
-    details: &'a [Details],
+    details: &'a DetailTable,
     periods: &'a PeriodTable,
     has_periods: bool,
     index: &'a HashIndex,
@@ -97,7 +98,7 @@ impl AccountTable {
     pub fn new(seed: HashSeed) -> Self {
         Self {
             records: LargeArray::new(PageSize::Huge),
-            details: LargeArray::new(PageSize::Base),
+            details: DetailTable::new(),
             periods: PeriodTable::new(),
             index: HashIndex::build(&[], 0, seed),
             checksums: GroupChecksums::default(),
@@ -161,7 +162,7 @@ impl AccountTable {
     #[inline(always)]
     pub fn start_lookup(&mut self, ids: impl Iterator<Item = AccountId>) -> Lookup<'_> {
         let guesses = self.index.guess_indices(ids);
-        let (records, details) = (&mut *self.records, &*self.details);
+        let (records, details) = (&mut *self.records, &self.details);
         let first_guesses = guesses.iter().take(PREFETCH_DISTANCE);
         first_guesses.filter_map(|&guess| records.get(guess as usize)).for_each(prefetch_value);
         let (periods, has_periods) = (&self.periods, !self.periods.is_empty());
@@ -176,7 +177,7 @@ impl AccountTable {
         get_index: impl Fn(&T) -> AccountIndex,
         mut visit: impl FnMut(&T, FoundAccount),
     ) {
-        let (records, details) = (&mut *self.records, &*self.details);
+        let (records, details) = (&mut *self.records, &self.details);
         let (periods, has_periods) = (&self.periods, !self.periods.is_empty());
         for (position, item) in items.iter().enumerate() {
             if let Some(later_item) = items.get(position + PREFETCH_DISTANCE) {
@@ -221,24 +222,27 @@ impl AccountTable {
         account.limits
     }
 
-    /// Returns a checksum of the new usages, which does not depend on the order of `changes`.
+    /// Returns a checksum of the new counters, which does not depend on the order of `changes`.
     pub fn apply_period_changes(&mut self, changes: &[PeriodChange]) -> u64 {
         let mut checksum = 0u64;
         for (position, change) in changes.iter().enumerate() {
             if let Some(later_change) = changes.get(position + PREFETCH_DISTANCE) {
                 self.periods.prefetch_account(later_change.account_index as usize);
+                self.prefetch_record(later_change.account_index);
             }
             let (account_index, index) = (change.account_index, change.account_index as usize);
-            let had_periods = self.periods.has_account(index);
-            let old_usage =
-                if had_periods { self.periods.get_usage(index) } else { PeriodUsage::default() };
-            let new_usage = change.apply_to_usage(&old_usage);
-            self.periods.set_usage(index, &new_usage);
-            if self.periods.has_account(index) != had_periods {
-                self.records[index].set_has_periods(!had_periods);
+            let record = &mut self.records[index];
+            let old = record.get_counters(&self.details, &self.periods, index);
+            let new = change.apply_to_counters(&old);
+            if new.held != old.held {
+                self.details.store_held(index, new.held);
+                record.set_flag(HAS_HELD, new.held != 0);
             }
-            let new_term = weigh_period_usage(account_index, &new_usage);
-            let old_term = weigh_period_usage(account_index, &old_usage);
+            if new.period_usage != old.period_usage {
+                self.periods.set_usage(index, &new.period_usage);
+                record.set_flag(HAS_PERIODS, self.periods.has_account(index));
+            }
+            let [old_term, new_term] = [&old, &new].map(|it| weigh_counters(account_index, it));
             self.checksums.add_term(account_index, new_term.wrapping_sub(old_term));
             checksum = checksum.wrapping_add(new_term);
         }
@@ -247,11 +251,8 @@ impl AccountTable {
 
     #[inline]
     fn store_account(&mut self, index: usize, account: &Account) {
-        let (record, details) = split_account(account);
-        self.records[index] = record;
-        if record.has_details() {
-            *get_or_append(&mut self.details, index) = details;
-        }
+        self.records[index] = Record::new(account);
+        self.details.store_account(index, account);
         self.store_periods(index, &account.limits.periods, &account.period_usage);
         let index = index as AccountIndex;
         self.checksums.add_account(index, &self.get_account(index));
@@ -262,7 +263,7 @@ impl AccountTable {
         if self.periods.has_account(index) || (*limits, *usage) != Default::default() {
             self.periods.set_limits(index, limits);
             self.periods.set_usage(index, usage);
-            self.records[index].set_has_periods(self.periods.has_account(index));
+            self.records[index].set_flag(HAS_PERIODS, self.periods.has_account(index));
         }
     }
 
@@ -274,7 +275,7 @@ impl AccountTable {
             self.index.remove_newest_account(self.records[index as usize].get_id(), index);
         }
         self.records.resize_zeroed(account_count as usize);
-        self.details.resize_zeroed(self.details.len().min(account_count as usize));
+        self.details.truncate_references(account_count as usize);
     }
 }
 

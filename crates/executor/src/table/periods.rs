@@ -1,18 +1,28 @@
 //! The in-memory form of period limits and their usage.
 //!
 //! An account with any of them has a [`PeriodRecord`] of 32 bytes, which includes the most common
-//! cap, on a day's debits. Each other cap takes 16 bytes in an array of its own. Every array is
-//! parallel to the records, up to the last account that uses it.
+//! limits: the amount and the count of a day's debits. Each other cap takes 16 bytes in an array of
+//! its own, and the count of credits and each start override 8. Every array is parallel to the
+//! records, up to the last account that uses it.
 
 use bytemuck::{Pod, Zeroable};
 use mergeledger_types::{PERIOD_CAP_COUNT, PeriodLimits, PeriodUsage};
 
 use super::array::{LargeArray, PageSize, prefetch_value};
+use super::details::get_or_append;
 
 /// Shifted left by the index of a cap.
 const HAS_CAP: i32 = 1;
 const HAS_USED_AMOUNT: i32 = 1 << PERIOD_CAP_COUNT;
-const FLAG_BIT_COUNT: usize = 2 * PERIOD_CAP_COUNT;
+/// Shifted left by the side.
+const HAS_COUNT_LIMIT: i32 = HAS_USED_AMOUNT << PERIOD_CAP_COUNT;
+const HAS_COUNT: i32 = HAS_COUNT_LIMIT << 2;
+/// Shifted left by the index of the override.
+const HAS_START_OVERRIDE: i32 = HAS_COUNT << 2;
+/// The UTC offset takes the other 18 bits.
+const FLAG_BIT_COUNT: usize = 2 * PERIOD_CAP_COUNT + 6;
+const FLAG_MASK: i32 = (1 << FLAG_BIT_COUNT) - 1;
+const LIMIT_FLAG_MASK: i32 = (HAS_USED_AMOUNT - HAS_CAP) | (HAS_COUNT - HAS_COUNT_LIMIT);
 
 /// A field is meaningful only if the account's [`PeriodRecord`] has its flag.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -22,6 +32,15 @@ struct Counter {
     used_amount: u64,
 }
 
+/// Like [`Counter`], for a count limit.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct CountCounter {
+    limit: u32,
+    count: u32,
+}
+
+/// The alignment keeps a record within one cache line.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(32))]
 struct PeriodRecord {
@@ -29,13 +48,14 @@ struct PeriodRecord {
     day: i32,
     /// The flags, and above them the UTC offset in seconds.
     state: i32,
-    /// The alignment keeps a record within one cache line.
-    padding: u64,
+    debit_count: CountCounter,
 }
 
 pub struct PeriodTable {
     records: LargeArray<PeriodRecord>,
     later_counters: [LargeArray<Counter>; PERIOD_CAP_COUNT - 1],
+    credit_counts: LargeArray<CountCounter>,
+    start_overrides: [LargeArray<u64>; 2],
 }
 
 impl PeriodTable {
@@ -43,12 +63,17 @@ impl PeriodTable {
         Self {
             records: LargeArray::new(PageSize::Huge),
             later_counters: std::array::from_fn(|_| LargeArray::new(PageSize::Huge)),
+            credit_counts: LargeArray::new(PageSize::Huge),
+            start_overrides: std::array::from_fn(|_| LargeArray::new(PageSize::Base)),
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         let counter_bytes = self.later_counters.iter().map(LargeArray::get_memory_bytes);
-        self.records.get_memory_bytes() + counter_bytes.sum::<usize>()
+        let override_bytes = self.start_overrides.iter().map(LargeArray::get_memory_bytes);
+        self.records.get_memory_bytes()
+            + self.credit_counts.get_memory_bytes()
+            + counter_bytes.chain(override_bytes).sum::<usize>()
     }
 
     #[inline(always)]
@@ -77,7 +102,9 @@ impl PeriodTable {
         let record = &self.records[index];
         let get_cap = |cap_index| Some(self.find_counter(record, index, cap_index, HAS_CAP)?.cap);
         let caps = [get_cap(0), get_cap(1), get_cap(2), get_cap(3)];
+        let get_limit = |side| Some(self.find_count(record, index, side, HAS_COUNT_LIMIT)?.limit);
         PeriodLimits::new(caps, record.state >> FLAG_BIT_COUNT)
+            .with_count_limits([get_limit(0), get_limit(1)])
     }
 
     /// Requires [`Self::has_account`].
@@ -88,30 +115,49 @@ impl PeriodTable {
             let counter = self.find_counter(record, index, cap_index, HAS_USED_AMOUNT);
             counter.map_or(0, |counter| counter.used_amount)
         };
-        PeriodUsage::new(record.day, [get_amount(0), get_amount(1), get_amount(2), get_amount(3)])
+        let get_count =
+            |side| self.find_count(record, index, side, HAS_COUNT).map_or(0, |it| it.count);
+        let get_override = |period: usize| {
+            let has_override = record.state & HAS_START_OVERRIDE << period != 0;
+            if has_override { self.start_overrides[period][index] } else { 0 }
+        };
+        let amounts = [get_amount(0), get_amount(1), get_amount(2), get_amount(3)];
+        PeriodUsage {
+            debit_start_overrides_micros: [get_override(0), get_override(1)],
+            ..PeriodUsage::new(record.day, amounts).with_counts([get_count(0), get_count(1)])
+        }
     }
 
-    /// Returns the limits and the usage, if the account has only the first cap.
+    /// Returns the limits and the usage, if the account has the first cap, and only fields of its record.
     #[inline(always)]
-    pub fn find_daily_debit_cap(&self, index: usize) -> Option<(PeriodLimits, PeriodUsage)> {
-        const REQUIRED_FLAG_MASK: i32 = (1 << FLAG_BIT_COUNT) - 1 - HAS_USED_AMOUNT;
-        let PeriodRecord { first_counter: Counter { cap, used_amount }, day, state, .. } =
+    pub fn find_daily_debit_limits(&self, index: usize) -> Option<(PeriodLimits, PeriodUsage)> {
+        const REQUIRED_FLAG_MASK: i32 = FLAG_MASK - HAS_USED_AMOUNT - HAS_COUNT_LIMIT - HAS_COUNT;
+        let PeriodRecord { first_counter: Counter { cap, used_amount }, day, state, debit_count } =
             *self.records.get(index)?;
         let used_amount = if state & HAS_USED_AMOUNT == 0 { 0 } else { used_amount };
+        let count_limit = (state & HAS_COUNT_LIMIT != 0).then_some(debit_count.limit);
+        let count = if state & HAS_COUNT == 0 { 0 } else { debit_count.count };
         (state & REQUIRED_FLAG_MASK == HAS_CAP).then_some((
-            PeriodLimits::new([Some(cap), None, None, None], state >> FLAG_BIT_COUNT),
-            PeriodUsage::new(day, [used_amount, 0, 0, 0]),
+            PeriodLimits::new([Some(cap), None, None, None], state >> FLAG_BIT_COUNT)
+                .with_count_limits([count_limit, None]),
+            PeriodUsage::new(day, [used_amount, 0, 0, 0]).with_counts([count, 0]),
         ))
     }
 
     pub fn set_limits(&mut self, index: usize, limits: &PeriodLimits) {
         let record = get_or_append(&mut self.records, index);
-        let usage_flags = record.state & ((1 << FLAG_BIT_COUNT) - HAS_USED_AMOUNT);
+        let usage_flags = record.state & FLAG_MASK & !LIMIT_FLAG_MASK;
         record.state = limits.utc_offset_seconds << FLAG_BIT_COUNT | usage_flags;
         for (cap_index, cap) in limits.get_caps().into_iter().enumerate() {
             if let Some(cap) = cap {
                 record.state |= HAS_CAP << cap_index;
                 get_counter_mut(record, &mut self.later_counters, index, cap_index).cap = cap;
+            }
+        }
+        for (side, limit) in limits.get_count_limits().into_iter().enumerate() {
+            if let Some(limit) = limit {
+                record.state |= HAS_COUNT_LIMIT << side;
+                get_count_mut(record, &mut self.credit_counts, index, side).limit = limit;
             }
         }
     }
@@ -120,13 +166,40 @@ impl PeriodTable {
     pub fn set_usage(&mut self, index: usize, usage: &PeriodUsage) {
         let record = get_or_append(&mut self.records, index);
         record.day = usage.day;
+        record.state &= !FLAG_MASK | LIMIT_FLAG_MASK;
         for (cap_index, amount) in usage.get_amounts().into_iter().enumerate() {
-            record.state &= !(HAS_USED_AMOUNT << cap_index);
             if amount != 0 {
                 record.state |= HAS_USED_AMOUNT << cap_index;
                 get_counter_mut(record, &mut self.later_counters, index, cap_index).used_amount =
                     amount;
             }
+        }
+        for (side, count) in usage.get_counts().into_iter().enumerate() {
+            if count != 0 {
+                record.state |= HAS_COUNT << side;
+                get_count_mut(record, &mut self.credit_counts, index, side).count = count;
+            }
+        }
+        for (period, start) in usage.debit_start_overrides_micros.into_iter().enumerate() {
+            if start != 0 {
+                record.state |= HAS_START_OVERRIDE << period;
+                *get_or_append(&mut self.start_overrides[period], index) = start;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn find_count(
+        &self,
+        record: &PeriodRecord,
+        index: usize,
+        side: usize,
+        flag: i32,
+    ) -> Option<CountCounter> {
+        match side {
+            _ if record.state & flag << side == 0 => None,
+            0 => Some(record.debit_count),
+            _ => Some(self.credit_counts[index]),
         }
     }
 
@@ -160,10 +233,11 @@ fn get_counter_mut<'a>(
 }
 
 #[inline(always)]
-pub fn get_or_append<T: Pod>(array: &mut LargeArray<T>, index: usize) -> &mut T {
-    if index >= array.len() {
-        std::hint::cold_path();
-        array.resize_zeroed(index + 1);
-    }
-    &mut array[index]
+fn get_count_mut<'a>(
+    record: &'a mut PeriodRecord,
+    credit_counts: &'a mut LargeArray<CountCounter>,
+    index: usize,
+    side: usize,
+) -> &'a mut CountCounter {
+    if side == 0 { &mut record.debit_count } else { get_or_append(credit_counts, index) }
 }

@@ -1,18 +1,20 @@
-//! The in-memory form of an account: 32 bytes that payments read, and 40 that they rarely read.
+//! The 32 bytes of an account that every payment reads.
 
 use bytemuck::{Pod, Zeroable};
 use mergeledger_types::{Account, AccountId, AssetId, Limits, PeriodLimits, PeriodUsage};
 
+use super::details::DetailTable;
 use super::periods::PeriodTable;
+use crate::period_changes::Counters;
 
-// The flags are part of the disk format.
-const DEBITS_FROZEN: u32 = 1;
-const CREDITS_FROZEN: u32 = 1 << 1;
-const HAS_CEILING: u32 = 1 << 2;
-const HAS_DEBIT_CAP: u32 = 1 << 3;
-const HAS_CREDIT_CAP: u32 = 1 << 4;
-const HAS_REFERENCE: u32 = 1 << 5;
-const HAS_PERIODS: u32 = 1 << 6;
+// The flags other than `HAS_HELD` are part of the disk format.
+pub const DEBITS_FROZEN: u32 = 1;
+pub const CREDITS_FROZEN: u32 = 1 << 1;
+pub const HAS_CEILING: u32 = 1 << 2;
+pub const HAS_DEBIT_CAP: u32 = 1 << 3;
+pub const HAS_CREDIT_CAP: u32 = 1 << 4;
+pub const HAS_HELD: u32 = 1 << 5;
+pub const HAS_PERIODS: u32 = 1 << 6;
 const FLAG_BIT_COUNT: u32 = 7;
 pub const FLAG_MASK: u32 = (1 << FLAG_BIT_COUNT) - 1;
 pub const MAX_USAGE_COUNT: usize = (u32::MAX >> FLAG_BIT_COUNT) as usize;
@@ -29,47 +31,25 @@ pub struct Record {
     pub state: u32,
 }
 
-/// A field is meaningful only if the record has its flag.
-#[derive(Clone, Copy, Pod, Zeroable, serde::Serialize, serde::Deserialize)]
-#[repr(C)]
-pub struct Details {
-    ceiling: i64,
-    debit_cap: u64,
-    credit_cap: u64,
-    reference: [u64; 2],
-}
-
-/// Omits the period limits and their usage.
-pub fn split_account(account: &Account) -> (Record, Details) {
-    let Account { id, asset, balance, held: _, limits, reference, period_usage: _ } = *account;
-    let has_ceiling = limits.ceiling != i64::MAX;
-    let flags = [
-        (limits.debits_frozen, DEBITS_FROZEN),
-        (limits.credits_frozen, CREDITS_FROZEN),
-        (has_ceiling, HAS_CEILING),
-        (limits.debit_cap_per_block.is_some(), HAS_DEBIT_CAP),
-        (limits.credit_cap_per_block.is_some(), HAS_CREDIT_CAP),
-        (reference != 0, HAS_REFERENCE),
-    ];
-    let state = flags.iter().map(|&(is_set, flag)| if is_set { flag } else { 0 }).sum();
-    let details = Details {
-        ceiling: if has_ceiling { limits.ceiling } else { 0 },
-        debit_cap: limits.debit_cap_per_block.unwrap_or(0),
-        credit_cap: limits.credit_cap_per_block.unwrap_or(0),
-        reference: [reference as u64, (reference >> 64) as u64],
-    };
-    (Record { id: id.0, balance, floor: limits.floor, asset: asset.0, state }, details)
-}
-
 impl Record {
+    /// Omits the flag of the [`PeriodTable`].
     #[inline]
-    pub fn get_id(&self) -> AccountId {
-        AccountId(self.id)
+    pub fn new(&Account { id, asset, balance, held, limits, .. }: &Account) -> Self {
+        let flags = [
+            (limits.debits_frozen, DEBITS_FROZEN),
+            (limits.credits_frozen, CREDITS_FROZEN),
+            (limits.ceiling != i64::MAX, HAS_CEILING),
+            (limits.debit_cap_per_block.is_some(), HAS_DEBIT_CAP),
+            (limits.credit_cap_per_block.is_some(), HAS_CREDIT_CAP),
+            (held != 0, HAS_HELD),
+        ];
+        let state = flags.iter().map(|&(is_set, flag)| if is_set { flag } else { 0 }).sum();
+        Self { id: id.0, balance, floor: limits.floor, asset: asset.0, state }
     }
 
     #[inline]
-    pub fn has_details(&self) -> bool {
-        self.has_any_flag(HAS_CEILING | HAS_DEBIT_CAP | HAS_CREDIT_CAP | HAS_REFERENCE)
+    pub fn get_id(&self) -> AccountId {
+        AccountId(self.id)
     }
 
     /// Returns whether the [`PeriodTable`] has the account.
@@ -79,14 +59,14 @@ impl Record {
     }
 
     #[inline]
-    pub fn set_has_periods(&mut self, has_periods: bool) {
-        self.state = self.state & !HAS_PERIODS | if has_periods { HAS_PERIODS } else { 0 };
+    pub fn set_flag(&mut self, flag: u32, is_set: bool) {
+        self.state = self.state & !flag | if is_set { flag } else { 0 };
     }
 
-    /// Returns false if the floor is the only limit that differs from the default.
+    /// Returns false if nothing is held, and the floor is the only limit that differs from the default.
     #[inline]
     pub fn has_extended_limits(&self) -> bool {
-        self.has_any_flag(FLAG_MASK & !HAS_REFERENCE)
+        self.has_any_flag(FLAG_MASK)
     }
 
     #[inline]
@@ -109,22 +89,22 @@ impl Record {
         self.state &= FLAG_MASK;
     }
 
-    /// Requires a record without extended limits. All fields but the floor are constants.
+    /// Reads `details` only for the fields that have a flag.
     #[inline(always)]
-    pub fn get_plain_limits(&self) -> Limits {
-        Limits { floor: self.floor, ..Limits::default() }
-    }
-
-    /// Reads `details[index]` only for the fields that have a flag.
-    #[inline(always)]
-    pub fn get_limits(&self, details: &[Details], periods: &PeriodTable, index: usize) -> Limits {
+    fn get_limits(&self, details: &DetailTable, periods: &PeriodTable, index: usize) -> Limits {
         Limits {
             floor: self.floor,
-            ceiling: if self.has_any_flag(HAS_CEILING) { details[index].ceiling } else { i64::MAX },
-            debit_cap_per_block: self.has_any_flag(HAS_DEBIT_CAP).then(|| details[index].debit_cap),
+            ceiling: if self.has_any_flag(HAS_CEILING) {
+                details.ceilings[index]
+            } else {
+                i64::MAX
+            },
+            debit_cap_per_block: self
+                .has_any_flag(HAS_DEBIT_CAP)
+                .then(|| details.block_caps[index][0]),
             credit_cap_per_block: self
                 .has_any_flag(HAS_CREDIT_CAP)
-                .then(|| details[index].credit_cap),
+                .then(|| details.block_caps[index][1]),
             debits_frozen: self.has_any_flag(DEBITS_FROZEN),
             credits_frozen: self.has_any_flag(CREDITS_FROZEN),
             periods: if self.has_periods() {
@@ -136,22 +116,33 @@ impl Record {
     }
 
     #[inline(always)]
-    pub fn get_period_usage(&self, periods: &PeriodTable, index: usize) -> PeriodUsage {
-        if self.has_periods() { periods.get_usage(index) } else { PeriodUsage::default() }
+    pub fn get_counters(
+        &self,
+        details: &DetailTable,
+        periods: &PeriodTable,
+        index: usize,
+    ) -> Counters {
+        Counters {
+            held: if self.has_any_flag(HAS_HELD) { details.held_amounts[index] } else { 0 },
+            period_usage: if self.has_periods() {
+                periods.get_usage(index)
+            } else {
+                PeriodUsage::default()
+            },
+        }
     }
 
     #[inline(always)]
-    pub fn to_account(self, details: &[Details], periods: &PeriodTable, index: usize) -> Account {
-        let [low, high] =
-            if self.has_any_flag(HAS_REFERENCE) { details[index].reference } else { [0; 2] };
+    pub fn to_account(self, details: &DetailTable, periods: &PeriodTable, index: usize) -> Account {
+        let Counters { held, period_usage } = self.get_counters(details, periods, index);
         Account {
             id: self.get_id(),
             asset: AssetId(self.asset),
             balance: self.balance,
-            held: 0,
+            held,
             limits: self.get_limits(details, periods, index),
-            reference: u128::from(high) << 64 | u128::from(low),
-            period_usage: self.get_period_usage(periods, index),
+            reference: details.get_reference(index),
+            period_usage,
         }
     }
 }

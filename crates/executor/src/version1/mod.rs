@@ -16,6 +16,7 @@ use crate::demand::{DemandAmounts, ReceivedDemand};
 use crate::message::{GrantRecord, Outbox};
 use crate::owner::{Owner, Target};
 use crate::priority::ShardSequence;
+use crate::release::Release;
 use crate::rounds::StepInput;
 use crate::table::AccountTable;
 
@@ -47,7 +48,7 @@ pub fn advance_step(pass: &mut Pass, input: StepInput) -> Result<Option<Outbox>,
 /// Each demand takes from what those of higher priority left.
 fn handle_demands(input: StepInput) -> Result<Outbox, DecodeError> {
     let StepInput { step, options, inbox, table, owner, .. } = input;
-    let received = owner.decode_demands(inbox, ShardSequence::Consecutive)?;
+    let received = owner.decode_demands(inbox, ShardSequence::Consecutive, false)?;
     // New limits could leave an allowance below what an earlier pass granted.
     if step > 0 && !received.suffixes.is_empty() {
         return Err(DecodeError::Malformed("account operation after the first pass"));
@@ -77,7 +78,10 @@ fn handle_releases(input: StepInput, is_last_pass: bool) -> Result<Outbox, Decod
     inbox.visit_records(|source, record| {
         let ReleaseRecord { entry_index, unused_amount, smallest_excluded } = record;
         let target = owner.find_target(source, entry_index)?;
-        releases.push((owner.prefetch_entry(source, entry_index)?, unused_amount));
+        releases.push((
+            owner.prefetch_entry(source, entry_index)?,
+            Release { amount: unused_amount, count: 0 },
+        ));
         short_grants.extend(smallest_excluded.map(|amount| (source, entry_index, target, amount)));
         Ok(())
     })?;
@@ -104,7 +108,7 @@ fn get_unused_allowance(owner: &Owner, table: &AccountTable, target: Target) -> 
         _ => {
             let (account, used_amounts) = owner.get_usage(table, target.get_usage_index());
             let side = target.get_side();
-            Allowance::compute(&account, side, used_amounts[side as usize])
+            Allowance::compute(&account, side, used_amounts.gross[side as usize])
         }
     }
 }

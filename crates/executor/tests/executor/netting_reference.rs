@@ -4,10 +4,13 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use mergeledger_types::{RefusalReason::*, *};
 
+use crate::period_reference::{add_count, compute_remaining_count};
 use crate::reference::{Amounts, Key, Payment, Priority, Reference, get_bounds, get_deltas};
 
 const MAX_SWEEP_COUNT: usize = 8;
 const MAX_TRIM_COUNT: usize = 32;
+
+const COUNT_INDEX: LimitIndex = 3;
 
 /// A limit is named by its key and its refusal reason.
 type Limit = (Key, LimitIndex, RefusalReason);
@@ -147,7 +150,13 @@ impl Reference {
     fn get_limit_amounts(&self, payment: &Payment) -> BTreeMap<Limit, u128> {
         let (deltas, mut amounts) = (get_deltas(&payment.operation.body), BTreeMap::new());
         for (&key, &amount) in &deltas {
-            for (index, (_, reason)) in get_bounds(&self.accounts, key).into_iter().enumerate() {
+            let bounds = get_bounds(&self.accounts, key);
+            if bounds.len() == COUNT_INDEX
+                && compute_remaining_count(&self.accounts[&key.0], key.1).is_some()
+            {
+                amounts.insert((key, COUNT_INDEX, PeriodCountExceeded), 1);
+            }
+            for (index, (_, reason)) in bounds.into_iter().enumerate() {
                 let limit = (key, index, reason);
                 let offset = get_opposite_limit(limit).and_then(|opposite| deltas.get(&opposite.0));
                 amounts.insert(limit, amount.saturating_sub(*offset.unwrap_or(&0)));
@@ -158,6 +167,9 @@ impl Reference {
     }
 
     fn get_unused_amount(&self, limit @ (key, index, _): Limit, used: &Amounts) -> u128 {
+        if index == COUNT_INDEX {
+            return compute_remaining_count(&self.accounts[&key.0], key.1).unwrap();
+        }
         let offset = get_opposite_limit(limit).and_then(|opposite| used.get(&opposite.0));
         get_bounds(&self.accounts, key)[index].0 + offset.unwrap_or(&0)
             - used.get(&key).unwrap_or(&0)
@@ -227,13 +239,15 @@ impl Reference {
                 );
                 continue;
             }
-            amounts.retain(|limit, _| budgets[&shard].contains_key(limit));
-            let ratio = amounts.iter().map(get_ratio).min().unwrap();
+            amounts
+                .retain(|limit, _| limit.1 != COUNT_INDEX && budgets[&shard].contains_key(limit));
+            let ratio = amounts.iter().map(get_ratio).min().unwrap_or(u128::MAX);
             undecided.push(Payment { tier: 7 - ratio.ilog(4).min(7), ..payment });
         }
         for (_, _, index, _) in commits {
             for (key, amount) in get_deltas(&payments[index].operation.body) {
                 *used.entry(key).or_default() += amount;
+                add_count(self.accounts.get_mut(&key.0).unwrap(), key.1);
             }
             self.record_outcome(payments[index].operation.clone(), None);
         }

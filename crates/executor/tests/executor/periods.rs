@@ -93,7 +93,10 @@ fn lower_cap_and_new_offset_keep_the_usage_and_removal_discards_it() {
         assert_eq!(execute_body(&mut row, build_payment(0, 1, 1)), Some(PeriodCapExceeded));
         assert_eq!(get_usage(&row), [8, 0, 0, 0]);
     }
-    set_time(&mut row, -34, 0);
+    // The offset of 13 hours has moved the usage to February 29.
+    set_time(&mut row, -10, -1);
+    assert_eq!(execute_body(&mut row, build_payment(0, 1, 1)), Some(PeriodCapExceeded));
+    set_time(&mut row, -10, 0);
     row.commit_bodies([build_payment(0, 1, 5)]);
     row.commit_bodies([set_cap(None), build_payment(0, 1, 50)]);
     row.commit_bodies([set_cap(Some(5))]);

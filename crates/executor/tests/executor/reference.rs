@@ -59,10 +59,16 @@ pub fn get_bounds(
 ) -> Vec<(u128, RefusalReason)> {
     let Some(account) = accounts.get(&id) else { return vec![(0, AccountNotFound)] };
     let (balance, limits) = (i128::from(account.balance), account.limits);
-    let select_cap = |cap: Option<u64>, reason| {
-        let cap = cap.map_or(u128::MAX, u128::from);
-        let remainder = compute_remainder(account, is_credit).filter(|&remainder| remainder <= cap);
-        remainder.map_or((cap, reason), |remainder| (remainder, PeriodCapExceeded))
+    // The lower cap is first, and that of a period if they are equal.
+    let list_bounds = |headroom, cap: Option<u64>, reason| {
+        let remainder = compute_remainder(account, is_credit).unwrap_or(u128::MAX);
+        let mut bounds = vec![
+            headroom,
+            (remainder, PeriodCapExceeded),
+            (cap.map_or(u128::MAX, u128::from), reason),
+        ];
+        bounds[1..].sort_by_key(|bound| bound.0);
+        bounds
     };
     if account.asset != asset {
         vec![(0, AssetMismatch)]
@@ -70,16 +76,10 @@ pub fn get_bounds(
         vec![(0, AccountFrozen)]
     } else if is_credit {
         let headroom = u128::try_from(i128::from(limits.ceiling) - balance).unwrap();
-        vec![
-            (headroom, CeilingExceeded),
-            select_cap(limits.credit_cap_per_block, CreditCapExceeded),
-        ]
+        list_bounds((headroom, CeilingExceeded), limits.credit_cap_per_block, CreditCapExceeded)
     } else {
         let headroom = u128::try_from(balance - i128::from(limits.floor)).unwrap();
-        vec![
-            (headroom, InsufficientFunds),
-            select_cap(limits.debit_cap_per_block, DebitCapExceeded),
-        ]
+        list_bounds((headroom, InsufficientFunds), limits.debit_cap_per_block, DebitCapExceeded)
     }
 }
 
