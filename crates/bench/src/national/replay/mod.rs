@@ -169,10 +169,10 @@ impl FeedReplay {
             }
             BodyView::Other(_) => {}
             BodyView::Plain(_) | BodyView::Transfer { .. } => {
-                legs.iter().for_each(|leg| self.move_funds(leg));
                 // Only the payer of the first leg has daily limits.
                 let own_legs = legs.iter().filter(|leg| leg.from == legs[0].from);
                 self.use_daily_limits(legs[0].from, own_legs.map(|leg| leg.amount).sum());
+                legs.iter().for_each(|leg| self.move_funds(leg));
                 if let [purchase, fee] = legs
                     && fee.from == purchase.to
                 {
@@ -237,7 +237,9 @@ impl FeedReplay {
         let payee = self.get_account(leg.to);
         payee.balance += leg.amount as i64;
         payee.block_credits += leg.amount;
-        self.debited_accounts.push((leg.from, false));
+        if self.debited_accounts.last().is_none_or(|&(id, _)| id != leg.from) {
+            self.debited_accounts.push((leg.from, false));
+        }
     }
 
     fn use_daily_limits(&mut self, id: AccountId, amount: u64) -> &mut AccountCopy {
