@@ -192,7 +192,7 @@ impl ReplicaSet {
             Lane::ColdIdCheck => {
                 let mut usage = ColdJobUsage::new();
                 self.create_tasks_in_turn(lane, |replica| {
-                    [replica.create_cold_id_check_task(&mut usage), None]
+                    [replica.create_cold_id_check_task(&mut usage, context), None]
                 })
             }
             Lane::Query => self.create_tasks_in_turn(lane, |replica| {
@@ -250,7 +250,7 @@ impl ReplicaSet {
                 for is_query in [false, true] {
                     let task = match is_query {
                         _ if ((shard, is_query) > last_queue) != is_later => None,
-                        false => replica.create_archive_id_check_task(),
+                        false => replica.create_archive_id_check_task(context),
                         true => replica.create_archive_query_task(context),
                     };
                     if task.is_some() {

@@ -8,6 +8,7 @@ use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
+use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_sequencer::{CommandRequest, Sequencer};
 use mergeledger_types::{Lineage, Principal, Role, ShardId};
 
@@ -15,7 +16,7 @@ use crate::archive::Archiver;
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
-use crate::ingest::{BatchPart, BatchValidator, Credits, LoadMeter};
+use crate::ingest::{BatchPart, BatchValidator, Credits, LoadMeter, has_hold_or_settlement};
 use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
@@ -298,6 +299,13 @@ impl RequestHandler {
         let operations = validity.inspect_err(|_| {
             *self.unmetered_request_counts.entry(address.connection).or_default() += 1;
         })?;
+        // After an upgrade, a deferred settlement of the earlier release may still commit.
+        let oldest_block = replica.get_verified_block().saturating_sub(MAX_DEFERRAL_COUNT.into());
+        if context.feed.config.get_rules_version(oldest_block) < RulesVersion::WALLET
+            && has_hold_or_settlement(operations)
+        {
+            return Err(Rejection::Unavailable);
+        }
         let cost = compute_batch_cost(operations, bytes.len());
         self.credits.record_admission(address.connection, principal, cost);
         self.unflushed_bytes += bytes.len();

@@ -206,6 +206,14 @@ impl ClusterConfig {
         activation.map_or(RulesVersion::FIRST, |activation| activation.version)
     }
 
+    /// Returns a block from which on no transfer has settlements of releases 0.3.0 and 0.4.0. A
+    /// backup does not record its release, so that excludes all restored blocks.
+    pub fn find_legacy_end_block(&self) -> BlockNumber {
+        let activation = self.rules.iter().find(|rules| rules.version >= RulesVersion::WALLET);
+        let first_block = activation.map_or(BlockNumber(u64::MAX), |rules| rules.first_block);
+        first_block.max(self.origin.map_or(BlockNumber(0), |origin| origin.restored_block + 1))
+    }
+
     /// Returns the earliest block after which stored outcomes determine every account. History keeps
     /// no order within a block; later limit updates apply in an order that follows from their IDs
     /// and this cluster's shard count.

@@ -14,9 +14,17 @@ pub struct PaymentSettlements {
     pub state: Option<ParentState>,
     /// In the order of their outcomes, stored refusals included.
     pub settlements: Vec<StoredOperation>,
-    /// Whether it is a transfer from before release 0.5.0 that has no commit in `settlements`. It
-    /// may then have older settlements, which `state` omits.
+    /// Whether it is a transfer that may be from before release 0.5.0. `settlements` then omits those
+    /// of earlier releases, and so does `state` unless `settlements` has a commit.
     pub needs_legacy_state: bool,
+}
+
+/// Returns the distinct IDs whose lookup finds `parents` and their settlements.
+pub fn list_parent_lookup_ids(parents: impl IntoIterator<Item = PaymentId>) -> Vec<PaymentId> {
+    let mut ids = Vec::from_iter(parents.into_iter().flat_map(|id| [id, id.derive_family_id()]));
+    ids.sort_unstable();
+    ids.dedup();
+    ids
 }
 
 /// An index of any records, in any order and with any repeats.
@@ -41,6 +49,10 @@ impl<'a> FamilyRecords<'a> {
             }
         }
         index
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = &'a StoredOperation> {
+        self.records.values().copied()
     }
 
     pub fn find_record(&self, id: PaymentId) -> Option<&'a StoredOperation> {

@@ -24,7 +24,7 @@ mod view;
 
 pub use access::{AuthenticationHook, Principal, Role};
 pub use account::{Account, AccountOpening, AssetTotals, Limits, LimitsPatch, ShardSummary};
-pub use family_records::{FamilyRecords, PaymentSettlements};
+pub use family_records::{FamilyRecords, PaymentSettlements, list_parent_lookup_ids};
 pub use hold::{Expiry, HeldChange, Hold, MAX_HOLD_SECONDS};
 pub use host::is_loopback_host;
 pub use ids::{

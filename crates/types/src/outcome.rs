@@ -106,8 +106,13 @@ pub enum RefusalReason {
 impl RefusalReason {
     /// Returns whether the refused settlement gets no record, so that its key can be used again.
     pub fn leaves_id_unused(self) -> bool {
-        matches!(self, Self::ExceedsPayment | Self::HoldExpired | Self::TooManySettlements)
-            || self.is_invalid_request()
+        matches!(
+            self,
+            Self::ExceedsPayment
+                | Self::HoldExpired
+                | Self::TooManySettlements
+                | Self::PaymentNotSettleable
+        ) || self.is_invalid_request()
     }
 
     /// Returns whether callers see the settlement as invalid, and not as refused.
@@ -115,7 +120,6 @@ impl RefusalReason {
         matches!(
             self,
             Self::PaymentNotFound
-                | Self::PaymentNotSettleable
                 | Self::InvalidLeg
                 | Self::InvalidPayee
                 | Self::LegacyStateRequired

@@ -157,7 +157,6 @@ impl ParentState {
             let remainder = if is_refund { 0 } else { remainder.min(leg.remainder) };
             *leg = ParentLeg { payer, remainder, is_refund, ..*leg };
         }
-        self.settlement_count = legacy.settlement_count.min(MAX_SETTLEMENT_COUNT);
         Ok(())
     }
 

@@ -64,7 +64,6 @@ pub struct LegPortion {
 pub struct LegacyState {
     /// The payer and the remainder of each leg.
     pub legs: Vec<(AccountId, u64)>,
-    pub settlement_count: u32,
 }
 
 impl Settlement {

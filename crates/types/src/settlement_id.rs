@@ -55,6 +55,17 @@ impl PaymentId {
     }
 
     #[inline(always)]
+    pub fn is_family(self) -> bool {
+        self.0 & (MARKER_MASK | EXPIRY_FLAG | HASH_MASK) == MARKER
+    }
+
+    /// Yields the IDs whose lookup finds the record with this one: itself, and any family's.
+    #[inline]
+    pub fn iter_matching_ids(self) -> impl Iterator<Item = Self> {
+        std::iter::once(self).chain(Some(self.to_lookup_id()).filter(|&family| family != self))
+    }
+
+    #[inline(always)]
     pub(crate) fn compute_routing_hash(self) -> u64 {
         if self.is_settlement() {
             return (self.0 >> 64) as u64 & !ROUNDING_MASK;

@@ -89,6 +89,12 @@ impl BatchPart {
         operations
     }
 
+    /// `operations` must be this part's, with other parent states.
+    pub(super) fn replace_operations(&mut self, operations: &OperationTable) {
+        assert_eq!(operations.len(), self.ids.len(), "operations belong to another part");
+        self.bytes = encode_operations(operations);
+    }
+
     /// Returns a part with the ascending `indices` of `operations`, which must be this part's.
     pub(super) fn select_operations(&self, operations: &OperationTable, indices: &[u32]) -> Self {
         assert_eq!(operations.len(), self.ids.len(), "operations belong to another part");
@@ -96,11 +102,9 @@ impl BatchPart {
         let mut selected = OperationTable::default();
         selected.reserve_rows(indices.len());
         indices.iter().for_each(|&index| selected.push_from(operations, index as usize));
-        let mut bytes = Vec::new();
-        encode_batches(&selected, &mut bytes);
         Self {
             address: self.address,
-            bytes: bytes.into_boxed_slice().into(),
+            bytes: encode_operations(&selected),
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
             skip_count: self.skip_count,
@@ -202,6 +206,12 @@ impl BatchPart {
         }
         pending_indices
     }
+}
+
+fn encode_operations(operations: &OperationTable) -> Bytes {
+    let mut bytes = Vec::new();
+    encode_batches(operations, &mut bytes);
+    bytes.into_boxed_slice().into()
 }
 
 /// `None` is a first commit.

@@ -1,4 +1,5 @@
-//! The blocking work of the ID check: sorts operations into new, stored and unresolved ones.
+//! The blocking work of the ID check: sorts operations into new, stored and unresolved ones, and
+//! finds the parents of the new settlements.
 //!
 //! An ID counts as new only if a lookup that succeeded has ruled it out in every block.
 
@@ -8,10 +9,11 @@ use std::ops::RangeInclusive;
 use mergeledger_executor::compute_repeat_result;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_storage::{MemoryLookup, ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
+use mergeledger_types::{BlockNumber, OperationTable, PaymentId, StoredOperation};
 
 use super::archive_queue::count_task_ids;
 use super::batch_part::{BatchPart, Exceptions};
+use super::parent_search::{ParentSearch, ParentSource};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
@@ -60,6 +62,7 @@ pub(crate) struct IdCheckResult {
 /// Extends the check of `parts` through `block`, which `store` must have.
 pub(crate) fn check_ids(
     store: &ShardStore,
+    parent_source: &ParentSource,
     parts: Vec<BatchPart>,
     block: BlockNumber,
     scope: LookupScope,
@@ -79,32 +82,26 @@ pub(crate) fn check_ids(
         groups.entry(part.checked_block.unwrap_or_default()).or_default().push(part);
     }
     for (checked_block, parts) in groups {
-        result.check_parts(store, parts, checked_block + 1..=block);
+        let blocks = checked_block + 1..=block;
+        result.check_parts(&ParentSearch { store, source: parent_source, blocks, scope }, parts);
     }
     result
 }
 
 impl IdCheckResult {
-    fn check_parts(
-        &mut self,
-        store: &ShardStore,
-        parts: Vec<BatchPart>,
-        blocks: RangeInclusive<BlockNumber>,
-    ) {
-        match find_ids(store, &parts, blocks.clone(), self.scope) {
+    fn check_parts(&mut self, search: &ParentSearch, parts: Vec<BatchPart>) {
+        match find_ids(search.store, &parts, search.blocks.clone(), self.scope) {
             Ok((lookup, loss)) => {
                 self.error = self.error.take().or(loss);
-                self.distribute_lookup(parts, &lookup)
+                self.distribute_lookup(search, parts, &lookup)
             }
             // A corrupt page fails only the IDs that need it.
             Err(StorageError::Corrupt { .. }) if parts.len() > 1 => {
-                parts.into_iter().for_each(|it| self.check_parts(store, vec![it], blocks.clone()));
+                parts.into_iter().for_each(|it| self.check_parts(search, vec![it]));
             }
             Err(error @ StorageError::Corrupt { .. }) => {
                 self.error.get_or_insert(error);
-                parts
-                    .into_iter()
-                    .for_each(|it| self.fail_unreadable_ids(store, it, blocks.clone()));
+                parts.into_iter().for_each(|it| self.fail_unreadable_ids(search, it));
             }
             Err(error) => {
                 self.error.get_or_insert(error);
@@ -115,14 +112,11 @@ impl IdCheckResult {
 
     /// Checks the other IDs again. The number of lookups does not grow with the number of failed IDs,
     /// because other callers' parts wait behind this one.
-    fn fail_unreadable_ids(
-        &mut self,
-        store: &ShardStore,
-        part: BatchPart,
-        blocks: RangeInclusive<BlockNumber>,
-    ) {
-        let failed_indices =
-            store.find_unreadable_positions(&part.ids, blocks.clone()).unwrap_or_default();
+    fn fail_unreadable_ids(&mut self, search: &ParentSearch, part: BatchPart) {
+        let failed_indices = search
+            .store
+            .find_unreadable_positions(&part.ids, search.blocks.clone())
+            .unwrap_or_default();
         if failed_indices.is_empty() || failed_indices.len() == part.ids.len() {
             return self.failed_parts.push(part);
         }
@@ -132,10 +126,15 @@ impl IdCheckResult {
         // The rejection replaces an unsent first response, so stored results wait for no commit.
         let other_part = part.select_operations(&operations, &other_indices);
         self.failed_parts.push(part.select_operations(&operations, &failed_indices));
-        self.check_parts(store, vec![other_part], blocks);
+        self.check_parts(search, vec![other_part]);
     }
 
-    fn distribute_lookup(&mut self, parts: Vec<BatchPart>, lookup: &MemoryLookup) {
+    fn distribute_lookup(
+        &mut self,
+        search: &ParentSearch,
+        parts: Vec<BatchPart>,
+        lookup: &MemoryLookup,
+    ) {
         let (mut stored, mut unresolved) = (&lookup.stored[..], &lookup.unresolved_positions[..]);
         let mut offset = 0;
         for mut part in parts {
@@ -144,62 +143,93 @@ impl IdCheckResult {
             (part_stored, stored) = stored.split_at(stored.partition_point(|hit| hit.0 < end));
             (part_unresolved, unresolved) =
                 unresolved.split_at(unresolved.partition_point(|&position| position < end));
-            if part_stored.is_empty() && part_unresolved.is_empty() {
+            if part_stored.is_empty()
+                && part_unresolved.is_empty()
+                && !part.ids.iter().any(|id| id.is_settlement())
+            {
                 part.checked_block = Some(self.block);
                 self.new_parts.push(part);
             } else {
                 let stored =
                     part_stored.iter().map(|(position, record)| (position - offset, record));
-                let cold_indices = Vec::from_iter(part_unresolved.iter().map(|it| it - offset));
-                self.split_part(part, stored, &cold_indices);
+                self.resolve_part(
+                    search,
+                    part,
+                    stored,
+                    part_unresolved.iter().map(|it| it - offset),
+                );
             }
             offset = end;
         }
     }
 
-    fn split_part<'a>(
+    /// Answers the stored IDs, and searches for the parents of the new settlements.
+    fn resolve_part<'a>(
         &mut self,
+        search: &ParentSearch,
         mut part: BatchPart,
         stored: impl Iterator<Item = (u32, &'a StoredOperation)>,
-        cold_indices: &[u32],
+        cold_indices: impl Iterator<Item = u32>,
     ) {
-        let operations = part.decode_operations();
+        let mut operations = part.decode_operations();
         let mut results = vec![None; operations.len()];
         for (index, record) in stored {
             let body = operations.get_body(&operations.get_rows()[index as usize]);
             results[index as usize] = Some(compute_repeat_result(body, record));
         }
-        let has_stored_id = results.iter().any(Option::is_some);
-        for &index in cold_indices {
-            results[index as usize] = Some(OperationResult::Deferred);
+        cold_indices.for_each(|index| results[index as usize] = Some(OperationResult::Deferred));
+        match search.attach_parent_states(&mut operations, &mut results) {
+            Ok(loss) => self.error = self.error.take().or(loss),
+            Err(error) => {
+                self.error.get_or_insert(error);
+                return self.failed_parts.push(part);
+            }
         }
+        if results.iter().any(Option::is_some) {
+            return self.split_part(part, &operations, &results);
+        }
+        part.replace_operations(&operations);
+        part.checked_block = Some(self.block);
+        self.new_parts.push(part);
+    }
+
+    /// An operation without a result is new, and one that is `Deferred` needs a wider scope.
+    fn split_part(
+        &mut self,
+        mut part: BatchPart,
+        operations: &OperationTable,
+        results: &[Option<OperationResult>],
+    ) {
+        let has_answer = results.iter().flatten().any(|&it| it != OperationResult::Deferred);
+        let is_cold = |&index: &u32| results[index as usize] == Some(OperationResult::Deferred);
+        let cold_indices = Vec::from_iter((0..results.len() as u32).filter(is_cold));
         let new_indices = Vec::from_iter(
-            (0..).zip(&results).filter_map(|(index, result)| result.is_none().then_some(index)),
+            (0..).zip(results).filter_map(|(index, result)| result.is_none().then_some(index)),
         );
         let list_results = |results: &[Option<_>]| -> Exceptions {
             (0..).zip(results).filter_map(|(index, result)| Some((index, (*result)?))).collect()
         };
-        let (mut cold_parts, mut remaining) = (Vec::new(), cold_indices);
+        let (mut cold_parts, mut remaining) = (Vec::new(), &cold_indices[..]);
         while !remaining.is_empty() {
             let ids = remaining.iter().map(|&index| part.ids[index as usize]);
             let id_count = match self.scope {
                 LookupScope::Disk => count_task_ids(ids),
                 _ => ids.len().min(COLD_PART_ID_COUNT),
             };
-            cold_parts.push(part.select_operations(&operations, &remaining[..id_count]));
+            cold_parts.push(part.select_operations(operations, &remaining[..id_count]));
             remaining = &remaining[id_count..];
         }
 
         // Stored results share the batch's first response, which saves a frame.
-        let mut needs_answer = has_stored_id;
+        let mut needs_answer = has_answer;
         if !new_indices.is_empty() {
-            let mut new_part = part.select_operations(&operations, &new_indices);
+            let mut new_part = part.select_operations(operations, &new_indices);
             new_part.checked_block = Some(self.block);
-            needs_answer &= !part.transfer_first_response(&mut new_part, &list_results(&results));
+            needs_answer &= !part.transfer_first_response(&mut new_part, &list_results(results));
             self.new_parts.push(new_part);
-        } else if !has_stored_id {
+        } else if !has_answer {
             let first_part = &mut cold_parts[0];
-            let other_results = &list_results(&results)[first_part.ids.len()..];
+            let other_results = &list_results(results)[first_part.ids.len()..];
             part.transfer_first_response(first_part, other_results);
         }
         self.cold_parts.extend(cold_parts);
@@ -267,7 +297,9 @@ mod tests {
         let address = ReplyAddress { connection: 1, request: 1 };
         let part =
             BatchPart::from_batch(address, bytes.into(), &operations, 0, MonotonicTime::default());
-        check_ids(&store, vec![part], BlockNumber(2), LookupScope::Disk)
+        let source =
+            ParentSource { legacy_end_block: BlockNumber(0), find_open_holds: &|_| Vec::new() };
+        check_ids(&store, &source, vec![part], BlockNumber(2), LookupScope::Disk)
     }
 
     fn list_indices(parts: &[BatchPart]) -> Vec<u32> {

@@ -2,7 +2,7 @@
 
 use mergeledger_protocol::batch::decode_batch;
 use mergeledger_protocol::client::Rejection;
-use mergeledger_types::{OperationTable, Role, ShardCount, ShardId};
+use mergeledger_types::{Body, OperationTable, Role, ShardCount, ShardId};
 
 /// Larger than any batch of valid operations.
 const MAX_BATCH_BYTES: usize = 16 << 20;
@@ -52,4 +52,9 @@ impl BatchValidator {
         }
         Ok(&self.operations)
     }
+}
+
+pub(crate) fn has_hold_or_settlement(operations: &OperationTable) -> bool {
+    let mut bodies = operations.get_rows().iter().filter_map(|row| operations.get_other_body(row));
+    bodies.any(|body| matches!(body, Body::Hold(_) | Body::Settlement(_)))
 }

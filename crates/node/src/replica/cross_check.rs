@@ -2,9 +2,11 @@
 //!
 //! Only an entry's writer searches old history, so digests cannot reveal a fault in that search.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_executor::HashSeed;
+use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, ShardId, StoredOperation};
 
 use super::shard::Shard;
@@ -30,11 +32,37 @@ impl CrossCheck {
     pub fn create_work(&mut self, shard: &Arc<Shard>) -> Option<Work> {
         let ((block, ids), shard) = (self.sample.take()?, Arc::clone(shard));
         Some(Box::new(move || {
-            let result =
-                shard.store.find_local_operations(&ids, BlockNumber(1)..=block.saturating_sub(1));
-            ReplicaEvent::CrossChecked(block, result.map(|lookup| lookup.stored))
+            ReplicaEvent::CrossChecked(block, find_conflicts(&shard.store, &ids, block))
         }))
     }
+}
+
+/// Returns the earlier records that the writer of one of the `ids` of `block` has missed: those with
+/// its ID, and the commits on its parent that its `parent_state` does not count.
+fn find_conflicts(
+    store: &ShardStore,
+    ids: &[PaymentId],
+    block: BlockNumber,
+) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
+    let lookup_ids = Vec::from_iter(ids.iter().map(|id| id.to_lookup_id()));
+    let mut hits = store.find_local_operations(&lookup_ids, BlockNumber(1)..=block)?.stored;
+    let is_sampled = |hit: &(u32, StoredOperation)| hit.1.operation.id == ids[hit.0 as usize];
+    let sampled = hits.iter().filter(|hit| is_sampled(hit) && hit.1.outcome.get_block() == block);
+    let commits = BTreeMap::from_iter(sampled.map(|hit| (hit.0, find_parent_and_count(&hit.1))));
+    hits.retain(|hit| {
+        let counts = find_parent_and_count(&hit.1).zip(commits.get(&hit.0).copied().flatten());
+        let is_uncounted =
+            counts.is_some_and(|(earlier, own)| earlier.0 == own.0 && earlier.1 >= own.1);
+        hit.1.outcome.get_block() < block && (is_sampled(hit) || is_uncounted)
+    });
+    Ok(hits)
+}
+
+/// Returns the parent of a committed settlement, and the number of commits on it before this one.
+fn find_parent_and_count(record: &StoredOperation) -> Option<(PaymentId, u32)> {
+    let settlement = record.to_view().body.get_settlement()?;
+    let state = settlement.parent_state.as_ref().filter(|_| record.actual_legs.is_some())?;
+    Some((settlement.parent, state.settlement_count))
 }
 
 /// `seed` differs between siblings, so they sample different IDs.
@@ -57,6 +85,6 @@ pub(super) fn report_duplicates(
     context.counters.duplicate_id_count += duplicates.len() as u64;
     for (_, StoredOperation { operation, outcome, .. }) in duplicates {
         let (id, first_block) = (operation.id, outcome.get_block());
-        tracing::error!(%shard, %id, %first_block, %block, "an ID was decided in two blocks");
+        tracing::error!(%shard, %id, %first_block, %block, "a writer's search of history missed this ID");
     }
 }

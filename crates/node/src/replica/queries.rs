@@ -1,5 +1,7 @@
 //! Reads of one shard. Each answer reflects exactly one finished block, and names it.
 
+mod settlements;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -9,8 +11,11 @@ use mergeledger_protocol::client::{
     Rejection, Response,
 };
 use mergeledger_storage::{ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, MonotonicTime, PaymentId, StoredOperation};
+use mergeledger_types::{
+    BlockNumber, FamilyRecords, MonotonicTime, PaymentId, StoredOperation, list_parent_lookup_ids,
+};
 
+use self::settlements::read_settlements;
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
@@ -39,9 +44,9 @@ pub(crate) struct PendingQuery {
     pub summary: Option<Box<PartialSummary>>,
 }
 
-/// The state of a `FindPayments` between its tasks.
+/// The state of a `FindPayments` or a `ReadSettlements` between its tasks.
 pub(crate) struct PartialLookup {
-    payments: Vec<Option<StoredOperation>>,
+    records: Vec<StoredOperation>,
     /// Sorted by ID, so that the IDs of one block share a task.
     unresolved_positions: Vec<u32>,
     pub(super) has_read_archive: bool,
@@ -63,6 +68,7 @@ impl PendingQuery {
         matches!(
             self.query,
             Query::FindPayments(_)
+                | Query::ReadSettlements(_)
                 | Query::ExportPayments { .. }
                 | Query::GetBlockTime(_)
                 | Query::HashHistory { .. }
@@ -93,7 +99,7 @@ impl QueryQueue {
         }
         // Exports pass through skipped blocks, and an empty read only waits for its block.
         if matches!(&query.query, Query::ReadAccounts(ids) if !ids.is_empty())
-            || matches!(query.query, Query::FindPayments(_))
+            || matches!(query.query, Query::FindPayments(_) | Query::ReadSettlements(_))
         {
             let result = context.feed.config.check_min_block(query.get_required_block());
             result.map_err(Rejection::BlocksLost)?;
@@ -157,10 +163,13 @@ pub(super) fn create_query_work(
     context: &Context,
 ) -> Work {
     let (shard, now, page_size) = (Arc::clone(shard), context.now, context.limits.page_size);
+    let legacy_end_block = context.feed.config.find_legacy_end_block();
     Box::new(move || {
         let (mut answers, mut unfinished_queries) = (Vec::new(), Vec::new());
         for mut query in queries {
-            match answer_query(&shard, &mut query, scope, page_size, now).transpose() {
+            match answer_query(&shard, &mut query, scope, page_size, legacy_end_block, now)
+                .transpose()
+            {
                 Some(result) => answers.push((query.address, result)),
                 None => unfinished_queries.push(query),
             }
@@ -175,6 +184,7 @@ fn answer_query(
     pending: &mut PendingQuery,
     scope: LookupScope,
     page_size: usize,
+    legacy_end_block: BlockNumber,
     now: MonotonicTime,
 ) -> Result<Option<Response>, StorageError> {
     if let Query::GetBlockTime(block) | Query::ExportPayments { first_block: block, .. } =
@@ -210,16 +220,29 @@ fn answer_query(
             }
         }
         // History reads can wait for the disk, so they release the ledger first.
-        Query::FindPayments(ref ids) => {
+        Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids) => {
             drop(state);
-            let lookup = advance_lookup(&shard.store, ids, block, scope, pending.lookup.take())?;
+            let reads_settlements = matches!(pending.query, Query::ReadSettlements(_));
+            let family_ids = reads_settlements.then(|| list_parent_lookup_ids(ids.iter().copied()));
+            let lookup_ids = family_ids.as_ref().unwrap_or(ids);
+            let lookup =
+                advance_lookup(&shard.store, lookup_ids, block, scope, pending.lookup.take())?;
             if !lookup.unresolved_positions.is_empty() {
                 (pending.selector, pending.lookup) = (BlockSelector::Exactly(block), Some(lookup));
                 return Ok(None);
             }
-            Some(Answer::Payments(lookup.payments))
+            let records = FamilyRecords::new(&lookup.records);
+            Some(if reads_settlements {
+                Answer::Settlements(read_settlements(
+                    &shard.store,
+                    ids,
+                    &records,
+                    legacy_end_block,
+                )?)
+            } else {
+                Answer::Payments(ids.iter().map(|&id| records.find_record(id).cloned()).collect())
+            })
         }
-        Query::ReadSettlements(_) => None, // PENDING(settle)
         Query::GetBlockTime(target) if target > block => Some(Answer::BlockTime(None)),
         Query::GetBlockTime(target) => {
             drop(state);
@@ -267,9 +290,9 @@ fn advance_lookup(
     scope: LookupScope,
     lookup: Option<Box<PartialLookup>>,
 ) -> Result<Box<PartialLookup>, StorageError> {
-    let (mut payments, mut unresolved_positions) = match lookup {
-        Some(lookup) => (lookup.payments, lookup.unresolved_positions),
-        None => (vec![None; ids.len()], Vec::from_iter(0..ids.len() as u32)),
+    let (mut records, mut unresolved_positions) = match lookup {
+        Some(lookup) => (lookup.records, lookup.unresolved_positions),
+        None => (Vec::new(), Vec::from_iter(0..ids.len() as u32)),
     };
     let has_read_archive = scope == LookupScope::Archive;
     let remaining_ids = unresolved_positions.iter().map(|&position| ids[position as usize]);
@@ -278,13 +301,11 @@ fn advance_lookup(
     let (result, loss) = scope.find_operations(store, &task_ids, BlockNumber(1)..=block)?;
     loss.map_or(Ok(()), Err)?;
     let positions = Vec::from_iter(unresolved_positions.drain(..id_count));
-    for (index, stored) in result.stored {
-        payments[positions[index as usize] as usize] = Some(stored);
-    }
+    records.extend(result.stored.into_iter().map(|hit| hit.1));
     unresolved_positions
         .extend(result.unresolved_positions.iter().map(|&it| positions[it as usize]));
     unresolved_positions.sort_by_key(|&position| ids[position as usize]);
-    Ok(Box::new(PartialLookup { payments, unresolved_positions, has_read_archive }))
+    Ok(Box::new(PartialLookup { records, unresolved_positions, has_read_archive }))
 }
 
 fn hash_history(

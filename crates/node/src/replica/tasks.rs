@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mergeledger_storage::ShardStore;
-use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, ShardId};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, PaymentId, ShardId};
 
 use super::queries::create_query_work;
 use super::shard::Shard;
@@ -11,7 +11,7 @@ use super::shard::{CheckpointExtent, ShardError};
 use super::{Phase, Replica, ReplicaEvent, ReplicaTask, Work};
 use crate::context::Context;
 use crate::exchange::Exchange;
-use crate::ingest::{BatchPart, ColdJobUsage, Intake, LookupScope, check_ids};
+use crate::ingest::{BatchPart, ColdJobUsage, Intake, LookupScope, ParentSource, check_ids};
 use crate::lane::Lane;
 use crate::scrub::Scrub;
 
@@ -65,30 +65,48 @@ impl Replica {
     }
 
     pub fn create_id_check_task(&mut self, context: &Context) -> Option<ReplicaTask> {
-        self.create_check_task(LookupScope::Memory, |intake, block| {
+        self.create_check_task(LookupScope::Memory, context, |intake, block| {
             intake.take_unchecked_parts(block, context)
         })
     }
 
-    pub fn create_cold_id_check_task(&mut self, usage: &mut ColdJobUsage) -> Option<ReplicaTask> {
-        self.create_check_task(LookupScope::Disk, |intake, _| intake.take_cold_parts(usage))
+    pub fn create_cold_id_check_task(
+        &mut self,
+        usage: &mut ColdJobUsage,
+        context: &Context,
+    ) -> Option<ReplicaTask> {
+        self.create_check_task(LookupScope::Disk, context, |intake, _| {
+            intake.take_cold_parts(usage)
+        })
     }
 
-    pub fn create_archive_id_check_task(&mut self) -> Option<ReplicaTask> {
-        self.create_check_task(LookupScope::Archive, |intake, _| intake.take_archive_parts())
+    pub fn create_archive_id_check_task(&mut self, context: &Context) -> Option<ReplicaTask> {
+        self.create_check_task(LookupScope::Archive, context, |intake, _| {
+            intake.take_archive_parts()
+        })
     }
 
     fn create_check_task(
         &mut self,
         scope: LookupScope,
+        context: &Context,
         take_parts: impl FnOnce(&mut Intake, BlockNumber) -> Option<Vec<BatchPart>>,
     ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &self.phase else { return None };
         let block = open.get_verified_block();
-        let (parts, store) =
-            (take_parts(&mut self.streams.intake, block)?, open.shard.store.clone());
+        let (parts, shard) =
+            (take_parts(&mut self.streams.intake, block)?, Arc::clone(&open.shard));
+        let legacy_end_block = context.feed.config.find_legacy_end_block();
         Some(self.create_task(Box::new(move || {
-            ReplicaEvent::IdsChecked(Box::new(check_ids(&store, parts, block, scope)))
+            let find_open_holds = &|ids: &[PaymentId]| shard.find_open_holds(ids, block, scope);
+            let source = ParentSource { legacy_end_block, find_open_holds };
+            ReplicaEvent::IdsChecked(Box::new(check_ids(
+                &shard.store,
+                &source,
+                parts,
+                block,
+                scope,
+            )))
         })))
     }
 

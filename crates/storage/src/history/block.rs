@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
-use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
+use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK, get_id_key};
 use super::page::{Page, PageSections, RowFormat, encode_pages};
 
 /// The typical encoded size of a plain transfer, rounded up.
@@ -87,7 +87,7 @@ impl EncodedBlock {
         let mut outliers = Vec::new();
         for &page in &self.header.pages {
             let page = self.parse_page(page)?;
-            let ids = page.iter_ids().filter(|id| !dense_range.contains_key(id.0));
+            let ids = page.iter_ids().filter(|&id| !dense_range.contains_key(get_id_key(id)));
             outliers.extend(ids.map(|id| IndexEntry::new(id, IdHash::new(id), block)));
         }
         Ok(outliers)
@@ -112,9 +112,9 @@ impl MemoryBlock {
         let mut hashes = Vec::with_capacity(rows.len());
         let row_format = RowFormat::measure_rows(rows, |id| {
             hashes.push(IdHash::new(id));
-            if !dense_range.contains_key(id.0) {
-                match window.contains_key(id.0) {
-                    true => dense_range.include_key(id.0),
+            if !dense_range.contains_key(get_id_key(id)) {
+                match window.contains_key(get_id_key(id)) {
+                    true => dense_range.include_key(get_id_key(id)),
                     false => outlier_count += 1,
                 }
             }
@@ -124,7 +124,7 @@ impl MemoryBlock {
         if outlier_count > 0 {
             let mut ids = rows.iter().map(|row| row.id);
             hashes.retain(|&hash| {
-                let outlier = ids.next().filter(|id| !window.contains_key(id.0));
+                let outlier = ids.next().filter(|&id| !window.contains_key(get_id_key(id)));
                 outlier.map(|id| outliers.push(IndexEntry::new(id, hash, decided.block))).is_none()
             });
         }

@@ -16,6 +16,13 @@ pub(super) const MAX_BLOCK: BlockNumber = BlockNumber(BLOCK_MASK as u64);
 /// Makes [`IdHash`] independent of the unseeded hash that assigned the ID to its shard.
 const HASH_SEED: u64 = u64::from_be_bytes(*b"history1");
 
+/// Returns the value by which ranges, filters and the index know `id`. The settlements of a family
+/// share it, so one lookup finds them all, and those of one block are in one page.
+#[inline(always)]
+pub(super) fn get_id_key(id: PaymentId) -> u128 {
+    id.to_lookup_id().0
+}
+
 /// A 40-bit hash. It is short enough to fit into an [`IndexEntry`], so a merge can rebuild filters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct IdHash(u64);
@@ -23,7 +30,7 @@ pub(super) struct IdHash(u64);
 impl IdHash {
     #[inline]
     pub fn new(id: PaymentId) -> Self {
-        Self(xxh3_64_with_seed(&id.0.to_le_bytes(), HASH_SEED) >> (u64::BITS - HASH_BITS))
+        Self(xxh3_64_with_seed(&get_id_key(id).to_le_bytes(), HASH_SEED) >> (u64::BITS - HASH_BITS))
     }
 
     /// Returns an index below `bucket_count`, which must be below 2^32. Monotonic in the hash.

@@ -14,7 +14,7 @@ use super::block::{BlockHeader, MemoryBlock};
 use super::candidates::{Candidate, CandidateList, group_by_block};
 use super::container::Extent;
 use super::files::{BlockRange, ShardFiles};
-use super::key::KeyRange;
+use super::key::{KeyRange, get_id_key};
 use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat};
 use super::part::{Part, StoredBlock};
 use super::query::{Query, QueryList};
@@ -29,10 +29,29 @@ const MIN_FILTERED_QUERY_COUNT: usize = 3;
 /// The result of a lookup that reads no file.
 #[derive(Debug, Default)]
 pub struct MemoryLookup {
-    /// The position and the record of each ID that was found, sorted by position.
+    /// The position and the record of each ID that was found, sorted by position. The ID of a family
+    /// has a record for each of its settlements.
     pub stored: Vec<(u32, StoredOperation)>,
     /// The IDs that only a read can find or rule out, sorted. All others are not stored.
     pub unresolved_positions: Vec<u32>,
+}
+
+impl MemoryLookup {
+    /// `unsearched_positions` are the sorted positions in `ids` that an unread section may hold.
+    pub(super) fn new(
+        ids: &[PaymentId],
+        mut stored: Vec<(u32, StoredOperation)>,
+        mut unsearched_positions: Vec<u32>,
+    ) -> Self {
+        stored.sort_by_key(|(position, record)| (*position, record.operation.id));
+        // Each list may have searched the same page by row, and a replaced object repeats pages.
+        stored.dedup();
+        unsearched_positions.retain(|position| {
+            ids[*position as usize].is_family()
+                || stored.binary_search_by_key(position, |hit| hit.0).is_err()
+        });
+        Self { stored, unresolved_positions: unsearched_positions }
+    }
 }
 
 /// Returns what the local files hold, and the search that remains for the archive.
@@ -77,7 +96,11 @@ pub(super) fn find_unreadable_positions(
     blocks: RangeInclusive<BlockNumber>,
 ) -> Vec<u32> {
     let list_positions = |range: KeyRange| -> Vec<u32> {
-        (0..).zip(ids).filter(|(_, id)| range.contains_key(id.0)).map(|(it, _)| it).collect()
+        (0..)
+            .zip(ids)
+            .filter(|(_, id)| range.contains_key(get_id_key(**id)))
+            .map(|(it, _)| it)
+            .collect()
     };
     let mut search = CandidateSearch::new(files, view, blocks);
     for mut list in QueryList::split_ids(ids, search.compute_key_range()) {
@@ -131,13 +154,9 @@ pub(super) fn find_operations_in_memory(
     }
     let (mut resolver, mut positions) = screening.into_results(ids);
     resolver.resolve_in_memory(search.memory_blocks, &search.into_candidates());
-    let mut stored = resolver.into_hits();
-    // Each list may have searched the same page by row.
-    stored.dedup();
     positions.sort_unstable();
     positions.dedup();
-    positions.retain(|position| stored.binary_search_by_key(position, |hit| hit.0).is_err());
-    MemoryLookup { stored, unresolved_positions: positions }
+    MemoryLookup::new(ids, resolver.into_hits(), positions)
 }
 
 pub(super) fn find_block_time(
@@ -304,8 +323,8 @@ impl<'a> CandidateResolver<'a> {
         Self { ids, sorted_ids: OnceCell::new(), hits: Vec::new() }
     }
 
-    pub fn into_hits(mut self) -> Vec<(u32, StoredOperation)> {
-        self.hits.sort_unstable_by_key(|hit| hit.0);
+    /// They are unsorted, and may repeat.
+    pub fn into_hits(self) -> Vec<(u32, StoredOperation)> {
         self.hits
     }
 
@@ -354,7 +373,14 @@ impl<'a> CandidateResolver<'a> {
         }
         for position in candidates.iter().filter_map(|candidate| candidate.position) {
             let id = self.ids[position as usize];
-            if let Some(row_index) = page.find_index(id) {
+            if id.is_family() {
+                let is_member = |&(_, row_id): &(_, PaymentId)| row_id.to_lookup_id() == id;
+                for (row_index, member) in
+                    Vec::from_iter(page.iter_ids().enumerate().filter(is_member))
+                {
+                    self.hits.push((position, page.decode_record(row_index, member, block)?));
+                }
+            } else if let Some(row_index) = page.find_index(id) {
                 self.hits.push((position, page.decode_record(row_index, id, block)?));
             }
         }
@@ -370,9 +396,11 @@ impl<'a> CandidateResolver<'a> {
             ids
         });
         for (row_index, id) in Vec::from_iter(page.iter_ids().enumerate()) {
-            let tail = &sorted_ids[sorted_ids.partition_point(|entry| entry.0 < id)..];
-            for &(_, position) in tail.iter().take_while(|entry| entry.0 == id) {
-                self.hits.push((position, page.decode_record(row_index, id, block)?));
+            for queried_id in id.iter_matching_ids() {
+                let tail = &sorted_ids[sorted_ids.partition_point(|entry| entry.0 < queried_id)..];
+                for &(_, position) in tail.iter().take_while(|entry| entry.0 == queried_id) {
+                    self.hits.push((position, page.decode_record(row_index, id, block)?));
+                }
             }
         }
         Ok(())

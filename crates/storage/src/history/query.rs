@@ -5,7 +5,7 @@ use mergeledger_types::{BlockNumber, PaymentId};
 use super::candidates::Candidate;
 use super::dense_range::find_densest_window;
 use super::filter::visit_filter_matches;
-use super::key::{IdHash, KeyRange, compute_index_key};
+use super::key::{IdHash, KeyRange, compute_index_key, get_id_key};
 use super::sort::sort_by_key;
 
 #[derive(Clone, Copy)]
@@ -39,12 +39,14 @@ impl QueryList {
     /// It omits the IDs outside `range`.
     pub fn split_ids(ids: &[PaymentId], range: KeyRange) -> [Self; 2] {
         let (mut cluster, mut others) = (Self::new(Self::MAX_SCAN_COUNT), Self::new(1));
-        if ids.iter().any(|id| range.contains_key(id.0)) {
+        if ids.iter().any(|&id| range.contains_key(get_id_key(id))) {
             let window = find_densest_window(ids, |id| id.0);
             cluster.queries.reserve(ids.len());
             others.queries.reserve(ids.len());
-            for (position, &id) in (0..).zip(ids).filter(|(_, id)| range.contains_key(id.0)) {
-                match window.contains_key(id.0) {
+            for (position, &id) in
+                (0..).zip(ids).filter(|&(_, &id)| range.contains_key(get_id_key(id)))
+            {
+                match window.contains_key(get_id_key(id)) {
                     true => cluster.push_id(id, position),
                     false => others.push_id(id, position),
                 }
@@ -59,8 +61,8 @@ impl QueryList {
 
     #[inline(always)]
     fn push_id(&mut self, id: PaymentId, position: u32) {
-        self.bounds.include_key(id.0);
-        self.queries.push(Query { key: id.0, hash: IdHash::new(id), position });
+        self.bounds.include_key(get_id_key(id));
+        self.queries.push(Query { key: get_id_key(id), hash: IdHash::new(id), position });
     }
 
     /// Replaces each ID with its index key, and sorts the list.

@@ -14,7 +14,7 @@ use super::block::MemoryBlock;
 use super::candidates::CandidateList;
 use super::export::BlockSequence;
 use super::files::{BlockRange, FileKind, ShardFiles};
-use super::key::KeyRange;
+use super::key::{KeyRange, get_id_key};
 use super::maintenance::find_gap_end;
 use super::query::QueryList;
 use super::segment::Segment;
@@ -203,7 +203,7 @@ fn find_unindexed_id_range(
     let positions = candidates.filter(|it| it.block == decided.block).filter_map(|it| it.position);
     let (indexed_positions, mut range) = (BTreeSet::from_iter(positions), KeyRange::EMPTY);
     for (_, id) in (0..).zip(ids).filter(|(position, _)| !indexed_positions.contains(position)) {
-        range.include_key(id.0);
+        range.include_key(get_id_key(id));
     }
     Ok(range)
 }

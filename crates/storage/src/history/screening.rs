@@ -10,7 +10,7 @@ use mergeledger_types::{BlockNumber, PaymentId};
 use super::archive::screen_catalog;
 use super::candidates::Candidate;
 use super::files::{FileKind, ShardFiles};
-use super::key::KeyRange;
+use super::key::{KeyRange, get_id_key};
 use super::lookup::{CandidateResolver, select_pages};
 use super::page::Page;
 use super::part::{Part, StoredBlock};
@@ -57,7 +57,8 @@ impl<'a> Screening<'a> {
     /// Returns the resolver, and the position of each of `ids` that an unsearched section may hold.
     pub fn into_results(mut self, ids: &[PaymentId]) -> (CandidateResolver<'a>, Vec<u32>) {
         if !self.skipped_range.is_empty() {
-            let skipped = (0..).zip(ids).filter(|(_, id)| self.skipped_range.contains_key(id.0));
+            let skipped =
+                (0..).zip(ids).filter(|(_, id)| self.skipped_range.contains_key(get_id_key(**id)));
             self.positions.extend(skipped.map(|(position, _)| position));
         }
         (self.resolver, self.positions)

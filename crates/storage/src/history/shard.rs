@@ -85,7 +85,7 @@ impl ShardStore {
     }
 
     /// Returns the position in `ids` and the record of each ID that was decided in a block up to
-    /// `last_block`, sorted by position.
+    /// `last_block`, sorted by position. The ID of a family finds all its settlements.
     pub fn find_operations(
         &self,
         ids: &[PaymentId],
@@ -114,15 +114,18 @@ impl ShardStore {
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
         const STEP_OPERATION_COUNT: usize = 1 << 16;
-        let mut records = std::collections::BTreeMap::from_iter(ids.iter().map(|&id| (id, None)));
+        let mut records =
+            std::collections::BTreeMap::from_iter(ids.iter().map(|&id| (id, Vec::new())));
         let (mut first_block, last_block) = blocks.into_inner();
         while first_block <= last_block.min(self.get_last_block()) {
             let (blocks, covered_block) =
                 self.read_blocks(first_block, last_block, STEP_OPERATION_COUNT)?;
             for decided in blocks {
                 for (index, row) in decided.operations.get_rows().iter().enumerate() {
-                    if let Some(record) = records.get_mut(&row.id) {
-                        *record = Some(decided.get_stored_operation(index));
+                    for id in row.id.iter_matching_ids() {
+                        if let Some(matches) = records.get_mut(&id) {
+                            matches.push(decided.get_stored_operation(index));
+                        }
                     }
                 }
             }
@@ -130,7 +133,7 @@ impl ShardStore {
         }
         Ok((0..)
             .zip(ids)
-            .filter_map(|(position, id)| Some((position, records[id].clone()?)))
+            .flat_map(|(position, id)| records[id].iter().map(move |it| (position, it.clone())))
             .collect())
     }
 
@@ -154,10 +157,7 @@ impl ShardStore {
     ) -> Result<MemoryLookup, StorageError> {
         let (stored, archive_search) =
             self.read_view(|files, view| lookup::find_operations(files, view, ids, blocks))?;
-        let mut unresolved_positions = archive_search.list_positions(ids);
-        unresolved_positions
-            .retain(|position| stored.binary_search_by_key(position, |hit| hit.0).is_err());
-        Ok(MemoryLookup { stored, unresolved_positions })
+        Ok(MemoryLookup::new(ids, stored, archive_search.list_positions(ids)))
     }
 
     /// After a lookup has failed on a corrupt file, returns the sorted positions of IDs that need an

@@ -26,6 +26,10 @@ pub enum IdKind {
     Extreme,
     /// Equal low halves, which a page search must not confuse.
     SharedLowHalf,
+    /// Of one of the payments from 0 to `parent_count`, exclusive.
+    Settlement {
+        parent_count: u128,
+    },
 }
 
 pub const ID_KINDS: [IdKind; 10] = [
@@ -122,6 +126,9 @@ impl Chain {
                 if bits.is_multiple_of(2) { offset } else { u128::MAX - offset }
             }
             IdKind::SharedLowHalf => create_timed_id(millis) >> 64 << 64,
+            IdKind::Settlement { parent_count } => {
+                PaymentId(bits % parent_count).derive_settlement_id(PaymentId(bits)).0
+            }
         })
     }
 

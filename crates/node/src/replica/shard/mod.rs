@@ -5,6 +5,7 @@
 
 mod error;
 mod input;
+mod parents;
 mod pins;
 mod start;
 

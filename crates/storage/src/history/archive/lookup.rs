@@ -139,14 +139,9 @@ impl ArchiveSearch {
         }
         let mut stored = local_hits;
         stored.extend(resolver.into_hits());
-        stored.sort_by_key(|hit| hit.0);
-        // A replacement repeats the hits in the intact pages of a corrupt object.
-        stored.dedup();
-        let mut unresolved_positions = list_positions(failed_probes.iter(), ids);
-        unresolved_positions
-            .retain(|position| stored.binary_search_by_key(position, |hit| hit.0).is_err());
-        let loss = loss.filter(|_| !unresolved_positions.is_empty());
-        Ok((MemoryLookup { stored, unresolved_positions }, loss))
+        let lookup = MemoryLookup::new(ids, stored, list_positions(failed_probes.iter(), ids));
+        let loss = loss.filter(|_| !lookup.unresolved_positions.is_empty());
+        Ok((lookup, loss))
     }
 
     fn get_probe(&mut self, file_id: FileId, entry: &CatalogEntry) -> &mut EntryProbe {

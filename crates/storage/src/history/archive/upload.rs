@@ -15,7 +15,7 @@ use crate::history::block::EncodedBlock;
 use crate::history::export::{estimate_transfer_bytes, read_encoded_blocks};
 use crate::history::files::BlockRange;
 use crate::history::filter::visit_filter_matches;
-use crate::history::key::IdHash;
+use crate::history::key::{IdHash, get_id_key};
 use crate::{ArchiveFailure, ObjectStore, StorageError};
 
 #[derive(Clone, Copy, Debug)]
@@ -148,7 +148,8 @@ fn is_equivalent_block(archived: &EncodedBlock, own: &EncodedBlock) -> bool {
     }
     let Ok(decided) = archived.decode_operations() else { return false };
     let ids = decided.operations.get_rows().iter().map(|row| row.id);
-    let dense_ids: Vec<_> = ids.filter(|id| header.dense_range.contains_key(id.0)).collect();
+    let dense_ids: Vec<_> =
+        ids.filter(|id| header.dense_range.contains_key(get_id_key(*id))).collect();
     let mut match_count = 0;
     let filter = archived.get_section(header.filter);
     visit_filter_matches(filter, &dense_ids, |&id| IdHash::new(id), |_| match_count += 1);

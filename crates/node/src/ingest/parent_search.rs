@@ -1,0 +1,104 @@
+//! The writer's search for the parents of settlements.
+//!
+//! After it, a settlement's `parent_state` counts every commit through its entry's checked block, or
+//! is `None` because the parent has no outcome by then, or is a hold that is still open. Each replica
+//! extends that over the ID window when it stages the block.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use mergeledger_protocol::client::OperationResult;
+use mergeledger_storage::{ShardStore, StorageError};
+use mergeledger_types::{
+    BlockNumber, Body, FamilyRecords, OperationTable, ParentState, PaymentId, Refusal,
+    RefusalReason, Settlement, StoredOperation, list_parent_lookup_ids,
+};
+
+use super::id_check::LookupScope;
+
+/// What the search needs besides history.
+pub(crate) struct ParentSource<'a> {
+    /// See `ClusterConfig::find_legacy_end_block`.
+    pub legacy_end_block: BlockNumber,
+    /// Returns any of the given IDs that are open holds at or after the last searched block.
+    pub find_open_holds: &'a dyn Fn(&[PaymentId]) -> Vec<PaymentId>,
+}
+
+pub(super) struct ParentSearch<'a> {
+    pub store: &'a ShardStore,
+    pub source: &'a ParentSource<'a>,
+    /// The blocks that no earlier search of the same operations has covered.
+    pub blocks: RangeInclusive<BlockNumber>,
+    pub scope: LookupScope,
+}
+
+impl ParentSearch<'_> {
+    /// Updates each settlement that has no result. One that can never commit gets a refusal instead,
+    /// and one that needs a wider scope gets `Deferred`. Returns the error of a lost archive object.
+    pub fn attach_parent_states(
+        &self,
+        operations: &mut OperationTable,
+        results: &mut [Option<OperationResult>],
+    ) -> Result<Option<StorageError>, StorageError> {
+        let mut settlements = Vec::from_iter((0..results.len()).filter_map(|index| {
+            let body = operations.get_body(&operations.get_rows()[index]);
+            Some((index, body.get_settlement().filter(|_| results[index].is_none())?))
+        }));
+        if settlements.is_empty() {
+            return Ok(None);
+        }
+        let parents = Vec::from_iter(settlements.iter().map(|(_, it)| it.parent));
+        let open_holds = BTreeSet::from_iter((self.source.find_open_holds)(&parents));
+        settlements.retain(|(_, settlement)| !open_holds.contains(&settlement.parent));
+
+        let ids = list_parent_lookup_ids(settlements.iter().map(|(_, it)| it.parent));
+        let (lookup, loss) = self.scope.find_operations(self.store, &ids, self.blocks.clone())?;
+        let unresolved_ids =
+            BTreeSet::from_iter(lookup.unresolved_positions.iter().map(|&it| ids[it as usize]));
+        let records = FamilyRecords::new(lookup.stored.iter().map(|hit| &hit.1));
+        let mut states = Vec::new();
+        for (index, settlement @ Settlement { parent, .. }) in settlements {
+            if [*parent, parent.derive_family_id()].iter().any(|id| unresolved_ids.contains(id)) {
+                results[index] = Some(OperationResult::Deferred);
+                continue;
+            }
+            match self.find_newer_state(settlement, &records) {
+                Ok(state) => states.extend(state.map(|state| (index, state))),
+                Err(reason) => {
+                    results[index] =
+                        Some(OperationResult::Refused(Refusal { reason, account: None }))
+                }
+            }
+        }
+        states.into_iter().for_each(|(index, state)| operations.set_parent_state(index, state));
+        Ok(loss)
+    }
+
+    /// Returns `None` if the `parent_state` of `settlement` still holds.
+    fn find_newer_state(
+        &self,
+        settlement: &Settlement,
+        records: &FamilyRecords,
+    ) -> Result<Option<ParentState>, RefusalReason> {
+        let settled_state = records.find_settled_state(settlement.parent);
+        let Some(parent) = records.find_record(settlement.parent) else { return Ok(settled_state) };
+        let mut state = ParentState::from_record(parent)?;
+        if let Some(state) = &mut state
+            && may_have_legacy_settlements(parent, self.source.legacy_end_block)
+        {
+            // Required also after a commit, because only the client checks the old keys.
+            let legacy = settlement.legacy.as_ref().ok_or(RefusalReason::LegacyStateRequired)?;
+            state.apply_legacy_state(legacy)?;
+        }
+        Ok(settled_state.or(state))
+    }
+}
+
+pub(crate) fn may_have_legacy_settlements(
+    record: &StoredOperation,
+    legacy_end_block: BlockNumber,
+) -> bool {
+    matches!(record.operation.body, Body::Transfer { .. })
+        && record.outcome.get_refusal().is_none()
+        && record.outcome.get_block() < legacy_end_block
+}
