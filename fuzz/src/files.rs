@@ -47,7 +47,7 @@ pub fn write_history(disk: &MemoryDisk) -> ShardStore {
     for block in 1..=LAST_BLOCK.0 {
         // IDs that are far apart go to the index, and adjacent ones to the dense range.
         let operations =
-            [create_operations((block * 30).into()), create_operations(1 << (block * 40))];
+            [create_operations((block * 40).into()), create_operations(1 << (block * 40))];
         history.append_block(DecidedBlock::new(
             BlockNumber(block),
             block,

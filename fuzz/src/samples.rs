@@ -38,7 +38,20 @@ pub fn create_operations(first_id: u128) -> Vec<Operation> {
             Body::Cancel,
         ]);
     }
-    (first_id..).zip(bodies).map(|(id, body)| Operation { id: PaymentId(id), body }).collect()
+    let expiries = [Expiry::AfterSeconds(1), Expiry::AfterSeconds(900), Expiry::AtMillis(1 << 41)];
+    bodies.extend(expiries.map(|expiry| Body::Hold(Hold::new(AccountId(0), 5, ASSET, expiry))));
+    let create_operation = |(id, body)| Operation { id: PaymentId(id), body };
+    let mut operations = Vec::from_iter((first_id..).zip(bodies).map(create_operation));
+    // Their parents are those of the calls with an earlier `first_id`.
+    operations.extend((0..operations.len() as u128).map(|parent| {
+        let action = match parent % 3 {
+            0 => SettlementAction::create_refund(None),
+            1 => SettlementAction::Void,
+            _ => SettlementAction::create_capture(AccountId(2), Some(2)),
+        };
+        Settlement::new(PaymentId(parent), PaymentId(first_id), action).into_operation()
+    }));
+    operations
 }
 
 pub fn select_operations(operations: &[Operation], shard: ShardId) -> OperationTable {
@@ -70,6 +83,7 @@ pub fn create_requests() -> Vec<Request> {
     let queries = [
         Query::ReadAccounts((0..5).map(AccountId).collect()),
         Query::FindPayments((0..5).map(PaymentId).collect()),
+        Query::ReadSettlements((0..40).map(PaymentId).collect()),
         Query::PinBlock,
         Query::ScanAccounts { cursor: 0 },
         Query::Summarize,
