@@ -72,7 +72,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [closed-periods](closed-periods.md) | When is a past balance final? |
 | | [import-confirmation](import-confirmation.md) | What shows that an imported file is complete? |
 | | [import-order](import-order.md) | How does an import equal a serial ledger, and stay parallel? |
-| | [settlements](settlements.md) | How are refunds and captures bounded without state in the nodes? |
+| | [settlements](settlements.md) | How did releases 0.3.0 and 0.4.0 bound refunds and captures without state in the nodes? |
+| | [settlement-identity](settlement-identity.md) | How does a settlement reach its payment's shard, and how is a remainder found in history? |
 | | [gateway](gateway.md) | How do tokens share a gateway, and what does it cost? |
 | | [many-clients](many-clients.md) | Why do 500 clients prolong an overload? |
 | Backup | [backup](backup.md) | How is a lost cluster restored without pausing a running one? |

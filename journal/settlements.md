@@ -1,4 +1,6 @@
-# Refunds and captures
+# Refunds and captures in the client
+
+Releases 0.3.0 and 0.4.0 used this design. [Native settlements](settlement-identity.md) replaced it, and the client still reads its records.
 
 ## Problem
 

@@ -1,0 +1,56 @@
+# The identity and the history of settlements
+
+## Problem
+
+[Settlements in the client](settlements.md) took one block each per payment, overwrote `code` and `reference`, and could not be batched. In the
+executor, a remainder is a local bound only if all settlements of a payment execute in its shard. That must survive a restore into another shard count.
+A settlement also needs an ID that a lookup finds and a refund can name, and a refund of any age needs the totals of all earlier ones.
+
+## The ID
+
+The figures in this table are computed, not measured. "The target rate" is 2^18 settlements per second.
+
+| Option | Result |
+| --- | --- |
+| The settlement carries its parent's ID | It has no ID of its own, and "an ID occurs once" fails in the duplicate check, history, the audits and the checker. |
+| Search for an ID whose XXH3 is next to the parent's | The shard boundaries of all counts up to n make 0.3 n^2 cells, so a search takes that many hashes: 320,000 for 1,024, and 1.3 billion for every count. We found no way to invert XXH3 of 16 bytes with enough free bits. |
+| The same search, for the current count only | It takes n hashes, but a restore into another count separates a settlement from its parent. |
+| A short marker, and lookups in two shards | No old ID is affected. But an ID can then occur twice, and a cancellation of a committed settlement's ID would answer `cancelled`. |
+| **A marker of 39 bits, and the routing hash in the ID** | `get_payment_shard` gains one comparison, and every invariant of IDs stays. |
+| That, with the parent's time as a prefix | Time (32), marker (36) and routing (24) leave 36 bits. At the target rate, two unrelated settlements would collide about once a week. |
+
+The chosen layout costs two things.
+
+- **Settlements are never time-ordered.** Each has an index entry, as in 0.4.0, also if its parent has none.
+- **The marker takes IDs that were valid.** It has the UUID version 15, so only non-UUID IDs can have it: one in 2^39 of those with random bits there.
+  Such an ID is now invalid, which keeps a stored one from executing again in another shard.
+
+The family has 48 bits of the 64-bit routing hash. Truncation would cross a shard boundary of some count for about one payment in 400,000.
+Boundaries are over 2^32 apart, so rounding up is then correct. The continued fraction of the hash finds such a boundary in about ten divisions.
+
+## The totals
+
+| Option | Result |
+| --- | --- |
+| A second record per settlement, under an ID from the parent and an ordinal | Twice the index entries, and records that every reader must hide |
+| Totals of all payments in memory | Unbounded |
+| **History hashes a marked ID by its family** | No file format changes. The duplicate check of a key and the search for totals use the same index entry, and a block's family is in one page. |
+
+A lookup of a family differs from others in one point: a hit does not end it. An unread section leaves it unresolved although some records were found.
+
+The writer's result travels inside the settlement's body. Entries, the deferred queue, tails, history pages and the feed therefore needed no new column.
+The executor replaces it with the exact state before the commit. That makes each record self-contained for a restore, and makes states comparable by their
+commit count, so any superset of the relevant records gives the same state. The price is the record's size.
+
+Our first design computed demands from the writer's state, as an upper bound. It needed a barrier before `payment_not_found`, and the state of open holds in
+the entry. [One more round](holds.md) after the previous block made both unnecessary.
+
+## Settlements of earlier releases
+
+Their IDs are pseudorandom, so they are in other shards, and a writer reads only its own. The client reads them instead, when the writer asks for it. They cannot
+change any more: nodes accept no settlement until rules version 5 has been active for the maximum deferral age.
+
+The client first also supplied their count. A wrong count would have outranked a later state, so the count of new settlements now starts at 0.
+A caller with the role `pay` can misstate the old remainder up to the payment's amount, but it can also make a plain transfer.
+
+A backup does not say which release wrote it. So every restored transfer counts as old, and its settlements take two more round trips.
