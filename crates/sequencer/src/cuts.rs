@@ -66,7 +66,8 @@ impl CutScheduler {
         }
         self.last_cut_time = Some(context.now);
         let unix_micros = clocks.estimate_unix_micros(context, &state.membership.voters);
-        let timestamp_micros = unix_micros.max(state.last_timestamp_micros);
+        // Strictly later, so that times order a hold and the update that starts a period cap.
+        let timestamp_micros = unix_micros.max(state.last_timestamp_micros + 1);
         clocks.record_block_time(context.now, timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         Some(Entry::Cut { cut: Arc::new(cut), watermark, digests: digests.into() })
