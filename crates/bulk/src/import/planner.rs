@@ -16,7 +16,7 @@ use mergeledger_types::{
 };
 use smallvec::SmallVec;
 
-use self::periods::{PeriodPlan, PeriodProjection, compute_remainders};
+use self::periods::{PeriodPlan, PeriodProjection, create_period_plans};
 use super::spill_map::SpillMap;
 use crate::BulkError;
 
@@ -56,8 +56,8 @@ pub(super) struct Planner {
     is_netted: bool,
     /// The accounts that earlier windows change. A later read may include any of those changes.
     projections: SpillMap<[u8; 16]>,
-    /// For those of these accounts that have a daily or monthly cap.
-    period_projections: SpillMap<[u8; 24]>,
+    /// For those of these accounts that have a daily or monthly limit.
+    period_projections: SpillMap<[u8; 32]>,
     accounts: HashMap<AccountId, AccountPlan>,
 }
 
@@ -82,6 +82,7 @@ impl Projection {
 struct AccountPlan {
     asset: AssetId,
     floor: i64,
+    held: u64,
     /// The date of the period usage.
     day: i32,
     /// The block of the read that the margins derive from.
@@ -139,26 +140,28 @@ impl Planner {
         accounts: impl Iterator<Item = Account>,
         mut stored_operations: impl Iterator<Item = &'a StoredOperation>,
     ) -> Result<(), BulkError> {
-        for (id, AccountPlan { floor, day, block, sides, .. }) in self.accounts.drain() {
+        for (id, AccountPlan { floor, held, day, block, sides, .. }) in self.accounts.drain() {
             if sides.iter().any(|side| side.commit_end > 0) {
-                let balance = floor.wrapping_add_unsigned(sides[DEBIT].margin);
+                let balance =
+                    floor.wrapping_add_unsigned(held).wrapping_add_unsigned(sides[DEBIT].margin);
                 self.projections
                     .insert_value(id.0, Projection { balance, block }.encode_bytes())?;
-                if sides.iter().any(|side| side.period.remainder.is_some()) {
-                    let remainders = sides.map(|side| side.period.remainder.unwrap_or(u64::MAX));
-                    self.period_projections
-                        .insert_value(id.0, PeriodProjection { day, remainders }.encode_bytes())?;
+                if sides.iter().any(|side| side.period.has_limit()) {
+                    let projection =
+                        PeriodProjection::new(day, sides.each_ref().map(|side| &side.period));
+                    self.period_projections.insert_value(id.0, projection.encode_bytes())?;
                 }
             }
         }
         stored_operations.try_for_each(|stored| self.project_stored_operation(stored))?;
-        for account @ Account { id, asset, balance, limits, period_usage, .. } in accounts {
+        for account @ Account { id, asset, balance, held, limits, period_usage, .. } in accounts {
             let Projection { balance, block } = self
                 .projections
                 .find_value(id.0)?
                 .map_or(Projection { balance, block }, Projection::decode_bytes);
             // Other callers may have changed the limits since an earlier window read them.
-            let balance = balance.clamp(limits.floor, limits.ceiling);
+            let min_balance = limits.floor.wrapping_add_unsigned(held);
+            let balance = balance.clamp(min_balance, limits.ceiling);
             let create_side = |is_frozen, cap: Option<u64>, bound| {
                 let (margin, safe_cap) = (balance.abs_diff(bound), cap.unwrap_or(0));
                 SidePlan {
@@ -171,16 +174,17 @@ impl Planner {
                 }
             };
             let mut sides = [
-                create_side(limits.debits_frozen, limits.debit_cap_per_block, limits.floor),
+                create_side(limits.debits_frozen, limits.debit_cap_per_block, min_balance),
                 create_side(limits.credits_frozen, limits.credit_cap_per_block, limits.ceiling),
             ];
             let projection =
                 self.period_projections.find_value(id.0)?.map(PeriodProjection::decode_bytes);
-            [sides[DEBIT].period.remainder, sides[CREDIT].period.remainder] =
-                compute_remainders(&account, projection);
+            [sides[DEBIT].period, sides[CREDIT].period] = create_period_plans(&account, projection);
             let (floor, day) = (limits.floor, period_usage.day);
-            self.accounts
-                .insert(id, AccountPlan { asset, floor, day, block, sides, refused_debit_end: 0 });
+            self.accounts.insert(
+                id,
+                AccountPlan { asset, floor, held, day, block, sides, refused_debit_end: 0 },
+            );
         }
         Ok(())
     }
@@ -188,6 +192,7 @@ impl Planner {
     /// Adds a row that another run has committed to the projections that were read before it.
     fn project_stored_operation(&mut self, stored: &StoredOperation) -> Result<(), BulkError> {
         let Outcome::Committed { block, .. } = stored.outcome else { return Ok(()) };
+        let mut counted_sides = SmallVec::<[_; 4]>::new();
         for Posting { account, amount, counts_for_periods, .. } in stored.to_view().iter_postings()
         {
             if let Some(mut projection) =
@@ -200,9 +205,14 @@ impl Planner {
                     && let Some(bytes) = self.period_projections.find_value(account.0)?
                 {
                     let mut projection = PeriodProjection::decode_bytes(bytes);
-                    let remainder =
-                        &mut projection.remainders[if amount < 0 { DEBIT } else { CREDIT }];
+                    let side = if amount < 0 { DEBIT } else { CREDIT };
+                    let remainder = &mut projection.remainders[side];
                     *remainder = remainder.saturating_sub(amount.unsigned_abs());
+                    if !counted_sides.contains(&(account, side)) {
+                        counted_sides.push((account, side));
+                        let count = &mut projection.remaining_counts[side];
+                        *count = count.saturating_sub(1);
+                    }
                     self.period_projections.insert_value(account.0, projection.encode_bytes())?;
                 }
             }
@@ -332,6 +342,10 @@ impl Planner {
                 // Earlier rows must have used the remainder.
                 None => stage = stage.max(plan.commit_end),
             }
+            match plan.period.remaining_count {
+                Some(0) => stage = stage.max(plan.commit_end),
+                count => plan.period.is_count_held = count.is_some(),
+            }
             if plan.cap.is_some_and(|cap| delta.gross[side] <= u128::from(cap)) {
                 plan.ensure_safe_cap(delta.gross[side] as u64);
                 plan.held_cap = plan.held_cap.max(delta.gross[side] as u64);
@@ -362,8 +376,11 @@ impl Planner {
                 Some(margin_reason)
             } else if plan.period.find_needed_remainder(delta.gross[side], plan.cap).is_none() {
                 Some(RefusalReason::PeriodCapExceeded)
+            } else if plan.cap.is_some_and(|cap| delta.gross[side] > u128::from(cap)) {
+                Some(cap_reason)
             } else {
-                plan.cap.filter(|&cap| delta.gross[side] > u128::from(cap)).map(|_| cap_reason)
+                (plan.period.remaining_count == Some(0))
+                    .then_some(RefusalReason::PeriodCountExceeded)
             }
         })?;
         Some(Refusal { reason, account: Some(delta.account) })
@@ -379,12 +396,13 @@ impl Planner {
             let capped_amount = plan.cap.map_or(0, |_| delta.gross[side] as u64);
             if amounts[side] > plan.safe_margin - plan.held_margin
                 || capped_amount > plan.safe_cap - plan.held_cap
-                || plan.period.uses_held_amount(delta.gross[side])
+                || plan.period.uses_held_allowance(delta.gross[side])
             {
-                if plan.held_margin > 0 || plan.held_cap > 0 || plan.period.held_amount > 0 {
+                if plan.period.release_held_allowance() || plan.held_margin > 0 || plan.held_cap > 0
+                {
                     plan.first_stage = plan.first_stage.max(plan.hold_end);
                 }
-                (plan.held_margin, plan.held_cap, plan.period.held_amount) = (0, 0, 0);
+                (plan.held_margin, plan.held_cap) = (0, 0);
             }
             if let Some(slack) = plan.refusal_slack {
                 plan.refusal_slack = slack.checked_sub(amounts[side].into());
@@ -396,8 +414,7 @@ impl Planner {
             plan.ensure_safe_cap(capped_amount);
             plan.safe_margin -= amounts[side];
             plan.safe_cap -= capped_amount;
-            plan.period.remainder =
-                plan.period.remainder.map(|remainder| remainder - delta.gross[side] as u64);
+            plan.period.add_payment(delta.gross[side]);
             stage = stage.max(plan.first_stage);
         }
         for side in [DEBIT, CREDIT] {

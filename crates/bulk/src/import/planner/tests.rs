@@ -28,7 +28,7 @@ impl SerialLedger {
             self.gross_amounts.clear();
         }
         let mut next = self.clone();
-        for (index, Account { id, balance, limits, period_usage, .. }) in
+        for (index, Account { id, balance, held, limits, period_usage, .. }) in
             next.accounts.iter_mut().enumerate()
         {
             let sum_legs = |get_account: fn(&Leg) -> AccountId| -> i64 {
@@ -38,7 +38,8 @@ impl SerialLedger {
             let net = *balance - debit + credit;
             let extremes =
                 if self.is_netted { [net; 2] } else { [*balance - debit, *balance + credit] };
-            let exceeds_margin = [extremes[0] < limits.floor, extremes[1] > limits.ceiling];
+            let exceeds_margin =
+                [extremes[0] - (*held as i64) < limits.floor, extremes[1] > limits.ceiling];
             for (side, amount, cap, is_frozen) in [
                 (DEBIT, debit, limits.debit_cap_per_block, limits.debits_frozen),
                 (CREDIT, credit, limits.credit_cap_per_block, limits.credits_frozen),
@@ -54,7 +55,10 @@ impl SerialLedger {
                     excess =
                         excess.max(used_amounts[index] as i64 - period_caps[index].unwrap() as i64);
                 }
-                *period_usage = PeriodUsage::new(0, used_amounts);
+                let (count_limit, mut counts) =
+                    (limits.periods.get_count_limits()[side], period_usage.get_counts());
+                counts[side] += u32::from(amount > 0 && count_limit.is_some());
+                *period_usage = PeriodUsage::new(0, used_amounts).with_counts(counts);
                 *total += amount;
                 let is_period_lower = cap.is_none_or(|cap| excess >= *total - cap as i64);
                 let checks = [
@@ -62,6 +66,10 @@ impl SerialLedger {
                     (exceeds_margin[side], REASONS[side][0]),
                     (excess > 0 && is_period_lower, RefusalReason::PeriodCapExceeded),
                     (cap.is_some_and(|cap| *total > cap as i64), REASONS[side][1]),
+                    (
+                        count_limit.is_some_and(|limit| counts[side] > limit),
+                        RefusalReason::PeriodCountExceeded,
+                    ),
                 ];
                 if let Some((_, reason)) = checks.into_iter().find(|check| amount > 0 && check.0) {
                     return Some(Refusal { reason, account: Some(*id) });
@@ -178,8 +186,11 @@ fn generate_account(id: u64) -> impl Strategy<Value = Account> {
     let freeze = || prop::bool::weighted(0.05);
     let ceiling = prop_oneof![20..40i64, Just(i64::MAX)];
     let period_caps = [(); 4].map(|()| prop::option::weighted(0.15, 0..120u64));
-    (0..=20i64, -10..=0i64, ceiling, [cap(), cap()], [freeze(), freeze()], period_caps).prop_map(
-        move |(balance, floor, ceiling, caps, [debits_frozen, credits_frozen], period_caps)| {
+    let periods = (period_caps, [(); 2].map(|()| prop::option::weighted(0.2, 0..15u32)))
+        .prop_map(|(caps, counts)| PeriodLimits::new(caps, 0).with_count_limits(counts));
+    let funds = (0..=20i64, prop_oneof![Just(0), 0..10u64]);
+    (funds, -10..=0i64, ceiling, [cap(), cap()], [freeze(), freeze()], periods).prop_map(
+        move |((balance, held), floor, ceiling, caps, [debits_frozen, credits_frozen], periods)| {
             let [debit_cap_per_block, credit_cap_per_block] = caps;
             let limits = Limits {
                 floor,
@@ -188,9 +199,12 @@ fn generate_account(id: u64) -> impl Strategy<Value = Account> {
                 credit_cap_per_block,
                 debits_frozen,
                 credits_frozen,
-                periods: PeriodLimits::new(period_caps, 0),
+                periods,
             };
-            create_account(id, balance, limits)
+            Account {
+                held: held.min(balance.abs_diff(floor)),
+                ..create_account(id, balance, limits)
+            }
         },
     )
 }
