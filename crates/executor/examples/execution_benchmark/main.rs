@@ -49,6 +49,9 @@ struct Arguments {
     /// Gives every wallet this many of: daily debit, daily credit, monthly debit, monthly credit cap.
     #[arg(long, default_value_t = 0)]
     period_caps: usize,
+    /// Gives every wallet a daily debit count and a ceiling.
+    #[arg(long)]
+    wallet_limits: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }

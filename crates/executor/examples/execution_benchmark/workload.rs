@@ -127,6 +127,9 @@ impl Workload {
         if number >= HOT_ACCOUNT_COUNT {
             let get_cap = |index| (index < self.arguments.period_caps).then_some(1 << 40);
             limits.periods = PeriodLimits::new(std::array::from_fn(get_cap), 0);
+            if self.arguments.wallet_limits {
+                (limits.periods.debit_count_per_day, limits.ceiling) = (Some(1 << 30), 1 << 50);
+            }
         }
         Body::CreateAccount { account: get_account_id(number), asset: ASSET, limits, reference: 0 }
     }

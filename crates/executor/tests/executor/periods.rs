@@ -1,6 +1,6 @@
-//! Daily and monthly caps.
+//! Daily and monthly caps, and daily count limits.
 
-use mergeledger_executor::{HashSeed, ShardLedger};
+use mergeledger_executor::{HashSeed, READABLE_BLOCK_COUNT, ShardLedger};
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_types::{RefusalReason::*, *};
 
@@ -48,6 +48,87 @@ fn race_on_a_daily_cap_commits_exactly_its_remainder_without_fan_in() {
         assert!(entry_counts.max().unwrap() <= 16 * 5);
     }
     assert_eq!(get_usage(&row), [30_000, 0, 0, 0]);
+}
+
+fn get_counts(row: &Row) -> [u32; 2] {
+    row.scan_accounts(row.get_block())[&AccountId(0)].period_usage.get_counts()
+}
+
+#[test]
+fn race_on_a_daily_count_commits_exactly_its_remainder_without_fan_in() {
+    for (from, to, expected_counts) in [(0, 1, [30_000, 0]), (1, 0, [0, 30_000])] {
+        let periods = PeriodLimits::default().with_count_limits([Some(30_000); 2]);
+        let mut row = create_row(16, |patch| patch.periods = periods.into());
+        let report =
+            row.execute_bodies((0..50_000).map(|index| build_payment(from, to, 1 + index % 7)));
+        let refusal = Refusal { reason: PeriodCountExceeded, account: Some(AccountId(0)) };
+        let exceptions = Vec::from_iter(report.results.into_iter().flatten());
+        assert_eq!(exceptions, vec![OperationResult::Refused(refusal); 20_000]);
+        let entry_counts = report.finished.iter().map(|it| it.statistics.max_account_entry_count);
+        assert!(entry_counts.max().unwrap() <= 16 * 5);
+        assert_eq!(get_counts(&row), expected_counts);
+    }
+}
+
+#[test]
+fn payment_counts_once_per_side_and_a_refusal_or_a_sweep_does_not_count() {
+    let periods = PeriodLimits::default().with_count_limits([Some(3), Some(2)]);
+    let mut row = create_row(3, |patch| patch.periods = periods.into());
+    row.commit_bodies([build_transfer(&[(0, 1, 5), (0, 1, 6), (1, 0, 7), (1, 0, 8)])]);
+    assert_eq!(execute_body(&mut row, build_payment(0, 1, 1 << 40)), Some(InsufficientFunds));
+    let refused = vec![build_transfer(&[(0, 1, 1), (1, 9, 1)]); 5];
+    let report =
+        row.execute_bodies(refused.into_iter().chain([build_burn(0, 1), build_burn(0, 1)]));
+    assert_eq!(report.results[5..], [None; 2]);
+    assert_eq!(execute_body(&mut row, build_payment(0, 1, 1)), Some(PeriodCountExceeded));
+    let report = row.execute_bodies([Body::Sweep(Sweep {
+        max_amount: Some(4),
+        ..Sweep::new(AccountId(0), AccountId(1), ASSET)
+    })]);
+    assert_eq!(report.results, [Some(OperationResult::CommittedAmount(4))]);
+    assert_eq!(get_counts(&row), [3, 1]);
+    set_time(&mut row, -24, 0);
+    row.commit_bodies([build_payment(0, 1, 1)]);
+    assert_eq!(get_counts(&row), [1, 0]);
+}
+
+#[test]
+fn offset_that_moves_back_over_midnight_gives_no_second_allowance() {
+    // The last case is also the start of a month.
+    for (midnight_hours, periods) in [
+        (-24, PeriodLimits::new([Some(10), None, None, None], 0)),
+        (-24, PeriodLimits::default().with_count_limits([Some(1), None])),
+        (0, PeriodLimits::new([None, None, Some(10), None], 0)),
+    ] {
+        let mut row = create_row(3, |patch| patch.periods = periods.into());
+        set_time(&mut row, midnight_hours, 1);
+        row.commit_bodies([build_payment(0, 1, 10)]);
+        row.commit_bodies([build_update(0, |patch| {
+            patch.periods.utc_offset_seconds = Some(-3600)
+        })]);
+        for (hours, micros) in [(0, 2), (1, 0), (25, -1)] {
+            set_time(&mut row, midnight_hours + hours, micros);
+            assert!(
+                execute_body(&mut row, build_payment(0, 1, 1)).is_some(),
+                "{periods:?} at {hours} h"
+            );
+        }
+        set_time(&mut row, midnight_hours + if midnight_hours == 0 { 31 * 24 + 1 } else { 25 }, 0);
+        row.commit_bodies([build_payment(0, 1, 10)]);
+    }
+}
+
+#[test]
+fn wallet_with_daily_limits_and_a_ceiling_takes_at_most_110_bytes() {
+    const ACCOUNT_COUNT: u64 = (3 << 17) + 1;
+    let periods =
+        PeriodLimits::new([Some(9), None, None, None], 60).with_count_limits([Some(3), None]);
+    let mut row = Row::new(1);
+    let limits = Limits { ceiling: 50, periods, ..Limits::default() };
+    row.commit_bodies((0..ACCOUNT_COUNT).map(|account| build_creation(account, ASSET, limits)));
+    (0..READABLE_BLOCK_COUNT).for_each(|_| row.commit_bodies([]));
+    let bytes_per_account = row.ledgers[0].get_memory_bytes().div_ceil(ACCOUNT_COUNT);
+    assert!(bytes_per_account <= 110, "{bytes_per_account} bytes per account");
 }
 
 #[test]

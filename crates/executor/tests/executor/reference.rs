@@ -125,9 +125,11 @@ impl Reference {
                 (self.get_shard_rank(operation, false), is_update.then_some(operation.id))
             });
         }
-        let previous_accounts = self.accounts.clone();
+        let mut previous_accounts = self.accounts.clone();
         for (operation, _) in others {
             let refusal = self.apply_non_payment(&operation.body);
+            let created = operation.body.get_created_account().filter(|_| refusal.is_none());
+            previous_accounts.extend(created.map(|account| (account.id, account)));
             self.record_outcome(operation, refusal);
         }
         for (id, account) in &mut self.accounts {
