@@ -1,10 +1,12 @@
 //! The demand round at the requester: combines the deltas of payments into one demand per key and rank.
 
 mod concatenation;
+mod planned;
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, BodyView, Leg, MAX_AMOUNT, ShardCount, ShardId};
 
+pub use self::planned::PlannedDeltas;
 use crate::delta::{Delta, DemandKind, Key, collect_deltas, compute_netted_amounts, split_leg};
 use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands, LimitDemand, WideAmounts};
 use crate::hash::{HashSeed, find_first_uses};
@@ -49,7 +51,8 @@ pub struct CombinedDemands {
     pub layout: DemandLayout,
     /// By demand index.
     pub keys: Vec<DemandKey>,
-    /// In order of position, and within a payment in the order of [`collect_deltas`].
+    /// Those of the settlement round, and then the others in order of position. Within
+    /// another payment, they are in the order of [`collect_deltas`].
     pub links: Vec<DeltaLink>,
     /// The amounts of the links that are netted, or above `MAX_AMOUNT`.
     wide_links: Vec<[u128; 2]>,
@@ -110,8 +113,15 @@ pub fn combine_deltas(
     if max_delta_count == 0 {
         return (CombinedDemands::default(), Messages::new(options.shard_count));
     }
-    let (mut keys, mut links, wide_links) =
-        link_deltas(worklist, payments, max_delta_count, options);
+    combine_links(link_deltas(worklist, payments, max_delta_count, options), options)
+}
+
+/// Takes what [`link_deltas`] returns.
+#[inline]
+fn combine_links(
+    (mut keys, mut links, wide_links): (Vec<DemandKey>, Vec<DeltaLink>, Vec<[u128; 2]>),
+    options: ExecutionOptions,
+) -> (CombinedDemands, Messages) {
     number_demands(&mut keys, &mut links, options.seed);
     let layout = DemandLayout::new(&keys, options.shard_count);
     let combined =

@@ -2,7 +2,11 @@
 //!
 //! An ID executes at most once, at its first index that is not a cancel. History, the deferred
 //! queue and the unfinished earlier blocks precede every index of the input.
+//!
+//! A block can leave a settlement's ID unused. So a repeat of it may still execute, which is known
+//! only once that block is finished.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_protocol::client::OperationResult;
@@ -24,7 +28,8 @@ pub struct Deduplication {
     pub unresolved_indices: Vec<u32>,
     /// One for every other position, unsorted.
     pub dispositions: Vec<(Position, Disposition)>,
-    /// The IDs that the block decides or defers: the admitted ones, and those of winning cancels.
+    /// The IDs that the block may decide or defer: the admitted ones, those of winning cancels,
+    /// and those of unresolved settlements.
     pub first_ids: IdSet,
 }
 
@@ -53,6 +58,9 @@ pub fn deduplicate_operations(
             dispositions.push((index, compare_with_stored(operations.get_body(row), first)));
         } else if earlier_ids.iter().any(|ids| ids.contains_id(row.id)) {
             unresolved_indices.push(index);
+            if row.id.is_settlement() {
+                first_ids.find_or_insert(index);
+            }
         } else if may_have_cancels && matches!(operations.get_other_body(row), Some(Body::Cancel)) {
             cancels.push(index);
         } else if let Some(first) = first_ids.find_or_insert(index) {
@@ -78,32 +86,42 @@ pub fn deduplicate_operations(
     Deduplication { admitted, unresolved_indices, dispositions, first_ids }
 }
 
-/// Returns the dispositions of `unresolved_indices`, once all earlier blocks are finished. Each of
-/// their IDs is then in the queue, or has a record in `stored`, by its position in that list.
+/// Adds the dispositions of `unresolved_indices`, once all earlier blocks are finished. Each of
+/// their IDs is then in the queue, has a record in `stored`, by its position in that list, or is
+/// the unused ID of a settlement. Returns the positions of those that execute.
 pub fn resolve_repeats(
     worklist: Worklist,
     unresolved_indices: &[u32],
     stored: &[(u32, StoredOperation)],
     seed: HashSeed,
-) -> Vec<(Position, Disposition)> {
+    dispositions: &mut Vec<(Position, Disposition)>,
+) -> Vec<Position> {
     if unresolved_indices.is_empty() {
         return Vec::new();
     }
     let deferred_ids = IdSet::from_operations(&worklist.queue.operations, seed);
-    let mut stored = stored.iter().peekable();
-    let resolve_repeat = |(list_position, &index): (u32, &u32)| {
+    let (mut stored, mut admitted) = (stored.iter().peekable(), BTreeMap::new());
+    for (list_position, &index) in (0..).zip(unresolved_indices) {
         let position = worklist.get_queue_length() + index;
         let item = worklist.get_item(position);
         if let Some((_, first)) = stored.next_if(|hit| hit.0 == list_position) {
-            return (position, compare_with_stored(item.get_body(), first));
+            dispositions.push((position, compare_with_stored(item.get_body(), first)));
+            continue;
         }
         let id = item.row.id;
-        let Some(first) = deferred_ids.find_index(id) else {
-            panic!("ID {id} of an earlier block is neither stored nor deferred");
-        };
-        (position, compare_with_first(item.get_body(), worklist.get_item(first).get_body(), first))
-    };
-    (0..).zip(unresolved_indices).map(resolve_repeat).collect()
+        let first = deferred_ids.find_index(id).unwrap_or_else(|| {
+            assert!(
+                id.is_settlement(),
+                "ID {id} of an earlier block is neither stored nor deferred"
+            );
+            *admitted.entry(id).or_insert(position)
+        });
+        if first != position {
+            let first_body = worklist.get_item(first).get_body();
+            dispositions.push((position, compare_with_first(item.get_body(), first_body, first)));
+        }
+    }
+    admitted.into_values().collect()
 }
 
 /// Returns the result of an operation with `body` whose ID has the record `first`.
@@ -115,7 +133,7 @@ pub fn compute_repeat_result(body: BodyView, first: &StoredOperation) -> Operati
 }
 
 fn compare_with_first(body: BodyView, first_body: BodyView, first: Position) -> Disposition {
-    if body == first_body || body == BodyView::Other(&Body::Cancel) {
+    if body.is_same_request(first_body) || body == BodyView::Other(&Body::Cancel) {
         Disposition::Repeats(first)
     } else {
         Disposition::IdConflict
@@ -125,7 +143,7 @@ fn compare_with_first(body: BodyView, first_body: BodyView, first: Position) -> 
 fn compare_with_stored(body: BodyView, first: &StoredOperation) -> Disposition {
     let (first_body, cancel) =
         (BodyView::from(&first.operation.body), BodyView::Other(&Body::Cancel));
-    if body == first_body || body == cancel || first_body == cancel {
+    if body.is_same_request(first_body) || body == cancel || first_body == cancel {
         Disposition::Replayed(first.outcome)
     } else {
         Disposition::IdConflict

@@ -177,7 +177,8 @@ pub fn split_leg(Leg { from, to, amount, asset }: Leg) -> [Delta; 2] {
         .map(|(account, side)| Delta { key: Key { account, side, asset }, amount: amount.into() })
 }
 
-/// Replaces `deltas` with those of `item`, one per key. An account operation has none.
+/// Replaces `deltas` with those of `item`, one per key. An account operation has none, and
+/// neither has a hold or a settlement before it is planned.
 #[inline]
 pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
     deltas.clear();
@@ -187,12 +188,13 @@ pub fn collect_deltas(item: WorkItem, deltas: &mut Vec<Delta>) {
             let key = Key { account: change.account, side, asset: change.asset };
             deltas.push(Delta { key, amount: change.amount.into() });
         }
-        body => merge_legs(body.get_legs(), deltas),
+        body => merge_deltas(body.get_legs().iter().copied().flat_map(split_leg), deltas),
     }
 }
 
-fn merge_legs(legs: &[Leg], deltas: &mut Vec<Delta>) {
-    for delta in legs.iter().copied().flat_map(split_leg) {
+/// Adds each of `new_deltas` to the one of `deltas` with its key, or appends it.
+pub fn merge_deltas(new_deltas: impl Iterator<Item = Delta>, deltas: &mut Vec<Delta>) {
+    for delta in new_deltas {
         match deltas.iter_mut().find(|earlier| earlier.key == delta.key) {
             Some(earlier) => earlier.amount += delta.amount,
             None => deltas.push(delta),

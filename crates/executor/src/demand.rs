@@ -36,6 +36,9 @@ pub const SUFFIX_MARKER: u8 = u8::MAX;
 /// Replaces the rank byte before the kind of a group.
 const KIND_MARKER: u8 = Rank::COUNT;
 
+/// Can precede any group. See [`crate::settlements`].
+pub const SETTLEMENT_MARKER: u8 = KIND_MARKER + 1;
+
 /// Sizes buffers. A five-byte account ID and a small amount take about this much.
 const TYPICAL_DEMAND_BYTES: usize = 6;
 
@@ -128,7 +131,6 @@ impl DemandClass {
     }
 
     /// Requires a class of the kind `Payment`.
-    #[allow(dead_code)] // PENDING(holds)
     #[inline(always)]
     pub fn with_kind(self, kind: DemandKind) -> Self {
         Self(self.0 | (kind as u64) << 41)
@@ -356,12 +358,19 @@ pub struct ReceivedDemands<'a> {
     pub wide_amounts: Vec<WideAmounts>,
     /// Each source's encoded suffix, if it has one.
     pub suffixes: Vec<(ShardId, &'a [u8])>,
+    pub has_settlement_marker: bool,
 }
 
 impl Default for ReceivedDemands<'_> {
     fn default() -> Self {
         let ranks = std::array::from_fn(|_| Vec::new());
-        Self { ranks, entry_counts: Vec::new(), wide_amounts: Vec::new(), suffixes: Vec::new() }
+        Self {
+            ranks,
+            entry_counts: Vec::new(),
+            wide_amounts: Vec::new(),
+            suffixes: Vec::new(),
+            has_settlement_marker: false,
+        }
     }
 }
 
@@ -380,6 +389,10 @@ impl<'a> ReceivedDemands<'a> {
             let later_length = input.len() - length;
             let mut entry_count = 0;
             while input.len() > later_length && input[0] != SUFFIX_MARKER {
+                if input[0] == SETTLEMENT_MARKER {
+                    (received.has_settlement_marker, input) = (true, &input[1..]);
+                    continue;
+                }
                 let (kind, rank_count) = (decode_kind(&mut input)?, received.ranks.len());
                 let rank = (received.ranks.get_mut(usize::from(input[0]))).ok_or_else(|| {
                     DecodeError::from_value("rank of a demand group", input[0], 0..rank_count)

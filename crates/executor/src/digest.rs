@@ -42,9 +42,7 @@ impl LedgerState {
         let queue_checksum = compute_input_checksum(&self.queue.operations, EffectsFormat::Current);
         let bytes =
             encode(&(&self.supply, self.may_have_deferrals, &self.queue.ages, queue_checksum));
-        ShardDigest {
-            effects: self.digest as u64,
-            state: xxh3_64_with_seed(&bytes, self.table.get_checksum_sum()),
-        }
+        let checksum = self.table.get_checksum_sum().wrapping_add(self.holds.get_checksum());
+        ShardDigest { effects: self.digest as u64, state: xxh3_64_with_seed(&bytes, checksum) }
     }
 }

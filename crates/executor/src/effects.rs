@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | format | one byte; see [`EffectsFormat`] |
 //! | block, previous digest, [`Decisions`] | postcard |
+//! | [`SettlementEffects`], in the current format | postcard |
 //! | created accounts, with balance 0 | as in a checkpoint |
 //! | new limits, by ascending account index | postcard |
 //! | balance changes, by ascending account index | their count; columns of index and difference |
@@ -27,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::hash::mix_words;
 use crate::index_column::{IndexColumn, encode_indices};
 use crate::period_changes::{PeriodChange, PeriodColumns, encode_period_changes};
+use crate::settlements::SettlementEffects;
 use crate::table::{
     AccountIndex, AccountTable, FoundAccount, Record, decode_signed, encode_signed,
 };
@@ -89,6 +91,8 @@ pub struct Decisions {
     pub may_have_deferrals: bool,
     #[serde(skip)]
     pub format: EffectsFormat,
+    #[serde(skip)]
+    pub settlements: SettlementEffects,
 }
 
 /// The amounts of the mints and burns that this shard committed.
@@ -234,6 +238,9 @@ pub fn encode_effects(
         &(decisions.format.encode(decisions.may_have_deferrals), link, &decisions),
         &mut output,
     );
+    if decisions.format == EffectsFormat::Current {
+        encode_into(&decisions.settlements, &mut output);
+    }
     output.extend_from_slice(&created_accounts);
     encode_into(&new_limits, &mut output);
     let columns_offset = output.len();
@@ -278,7 +285,11 @@ impl<'a> ReceivedEffects<'a> {
             ));
         }
         let (link, decisions) = decode_prefix(&mut input)?;
-        let decisions = Decisions { may_have_deferrals, format, ..decisions };
+        let settlements = match format {
+            EffectsFormat::Released => SettlementEffects::default(),
+            EffectsFormat::Current => decode_prefix(&mut input)?,
+        };
+        let decisions = Decisions { may_have_deferrals, format, settlements, ..decisions };
         Ok(Self { link, decisions, bytes, account_changes: input, digest })
     }
 

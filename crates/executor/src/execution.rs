@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use mergeledger_protocol::DecodeError;
+use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
     AccountOpening, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount,
     StoredOperation, iter_postings,
@@ -14,10 +14,15 @@ use crate::inbox::Inbox;
 use crate::input_checksum::compute_input_checksum;
 use crate::message::Outbox;
 use crate::options::{ExecutionOptions, LedgerOptions};
+use crate::outcomes::collect_deferred;
 use crate::owner::Owner;
-use crate::requester::{AccountRequest, Requester, combine_queue};
+use crate::requester::{AccountRequest, Requester, encode_deferred_demands};
 use crate::rounds::{self, StepInput};
-use crate::settlement::collect_deferred;
+use crate::settlements::{
+    FindParentState, PlanInput, SettlementPlan, SettlementRound, has_planned_operation, is_planned,
+    mark_messages,
+};
+use crate::state::LedgerState;
 use crate::sweep::Sweeps;
 use crate::table::AccountTable;
 use crate::worklist::{DeferredQueue, Disposition, Position, Worklist, find_disposition};
@@ -25,12 +30,19 @@ use crate::{BlockInput, version1};
 
 pub struct StagedBlock {
     options: ExecutionOptions,
-    /// The step whose messages were sent last. The passes of sweeps do not count.
+    /// The step whose messages were sent last. The settlement round and the passes of sweeps do not count.
     step: u8,
     operations: OperationTable,
     decisions: Decisions,
     /// Contains every admitted position that changes the supply.
     supply_positions: Vec<Position>,
+    /// The admitted holds and settlements, until they are planned.
+    planned_positions: Vec<Position>,
+    has_expiry_trigger: bool,
+    max_open_hold_count: u32,
+    /// Absent if the shard has no hold, settlement or expiry trigger.
+    settlement_plan: Option<SettlementPlan>,
+    settlement_round: SettlementRound,
     requester: Requester,
     owner: Owner,
     sweeps: Sweeps,
@@ -49,7 +61,7 @@ impl StagedBlock {
         let worklist = Worklist { queue: &DeferredQueue::default(), input: &input.operations };
         let format = EffectsFormat::from_rules(input.rules_version);
         let input_checksum = compute_input_checksum(&input.operations, format);
-        let (mut requests, supply_positions, sweeps) =
+        let Classification { mut requests, supply_positions, planned_positions, sweeps } =
             classify_operations(worklist, deduplication, &input.assets, options.shard_count);
         if options.has_netting() {
             // History keeps no order within a block, and a restore must apply updates as they were.
@@ -61,6 +73,9 @@ impl StagedBlock {
         }
         let (requester, outbox) =
             Requester::start_first_pass(worklist, &deduplication.admitted, requests, options);
+        // Repeats count too, because it is not known yet whether they execute.
+        let is_marked = input.has_expiry_trigger || has_planned_operation(&input.operations);
+        let outbox = mark_messages(outbox, is_marked, options.shard_count);
         let decisions = Decisions {
             timestamp_micros: input.timestamp_micros,
             input_checksum,
@@ -68,6 +83,7 @@ impl StagedBlock {
             may_have_deferrals: false,
             format,
             supply_changes: SupplyByAsset::new(),
+            settlements: Default::default(),
         };
         let owner = Owner::new(options.shard_count, input.block, input.timestamp_micros);
         let operations = input.operations;
@@ -79,6 +95,11 @@ impl StagedBlock {
                 operations,
                 decisions,
                 supply_positions,
+                planned_positions,
+                has_expiry_trigger: input.has_expiry_trigger,
+                max_open_hold_count: input.max_open_hold_count,
+                settlement_plan: None,
+                settlement_round: SettlementRound::default(),
                 requester,
                 owner,
                 sweeps,
@@ -105,23 +126,53 @@ impl StagedBlock {
             (worklist.get_queue_length(), &mut self.decisions.dispositions);
         if queue_length > 0 {
             self.requester.prepend_queue(queue, self.options);
-            self.supply_positions.iter_mut().for_each(|position| *position += queue_length);
+            let positions = self.supply_positions.iter_mut().chain(&mut self.planned_positions);
+            positions.for_each(|position| *position += queue_length);
             for (position, disposition) in dispositions.iter_mut() {
                 *position += queue_length;
                 if let Disposition::Repeats(first) = disposition {
                     *first += queue_length;
                 }
             }
-            let may_change_supply =
-                |&position: &Position| worklist.get_item(position).get_other_body().is_some();
-            self.supply_positions.extend((0..queue_length).filter(may_change_supply));
+            for position in 0..queue_length {
+                match worklist.get_item(position).get_other_body() {
+                    body if is_planned(body) => self.planned_positions.push(position),
+                    body => self.supply_positions.extend(body.map(|_| position)),
+                }
+            }
         }
-        dispositions.extend(resolve_repeats(
-            worklist,
-            unresolved_indices,
-            stored,
-            self.options.seed,
-        ));
+        let seed = self.options.seed;
+        let admitted = resolve_repeats(worklist, unresolved_indices, stored, seed, dispositions);
+        self.planned_positions.extend(admitted);
+        self.planned_positions.sort_unstable();
+    }
+
+    /// Follows [`Self::attach_queue`]. `state` is that after the previous block.
+    pub fn plan_settlements(&mut self, state: &LedgerState, find_parent_state: FindParentState) {
+        if self.planned_positions.is_empty() && !self.has_expiry_trigger {
+            return;
+        }
+        let options @ ExecutionOptions { shard_count, rules_version, .. } = self.options;
+        assert!(
+            rules_version >= RulesVersion::WALLET,
+            "{rules_version:?} has no holds or settlements"
+        );
+        let input = PlanInput {
+            worklist: Worklist { queue: &state.queue, input: &self.operations },
+            holds: &state.holds,
+            timestamp_micros: self.decisions.timestamp_micros,
+            max_open_hold_count: self.max_open_hold_count,
+            shard_count,
+            find_parent_state,
+        };
+        let positions = std::mem::take(&mut self.planned_positions);
+        let (plan, deltas) =
+            SettlementPlan::new(input, &positions, &mut self.decisions.dispositions);
+        let (demands, messages) = deltas.combine_demands(options);
+        self.requester.demands.prepend_demands(demands, 0, options);
+        let outbox =
+            mark_messages(Outbox::from_messages(messages), plan.has_waiting_payment, shard_count);
+        (self.settlement_plan, self.settlement_round) = (Some(plan), SettlementRound::new(outbox));
     }
 
     /// Returns the next block's demands for what this one defers, if the last step fixed that.
@@ -129,7 +180,7 @@ impl StagedBlock {
         (self.version1_pass.is_none() && self.step == self.get_last_release_step()).then(|| {
             let worklist = Worklist { queue, input: &self.operations };
             let next_queue = collect_deferred(worklist, &self.decisions.dispositions);
-            Outbox::from_messages(combine_queue(&next_queue, self.options).1)
+            encode_deferred_demands(&next_queue, self.options)
         })
     }
 
@@ -144,6 +195,8 @@ impl StagedBlock {
         queue: &DeferredQueue,
         inbox: &Inbox,
     ) -> Result<Option<Outbox>, DecodeError> {
+        let joined_inbox = self.settlement_round.join_demands(inbox);
+        let inbox = joined_inbox.as_ref().unwrap_or(inbox);
         let inbox = &*self.sweeps.detach_first_demands(self.step, inbox)?;
         let mut input = StepInput {
             step: self.step,
@@ -154,6 +207,8 @@ impl StagedBlock {
             dispositions: &mut self.decisions.dispositions,
             requester: &mut self.requester,
             owner: &mut self.owner,
+            settlement_round: &mut self.settlement_round,
+            settlement_plan: &mut self.settlement_plan,
         };
         let mut outbox = None;
         if !self.sweeps.has_started() {
@@ -161,6 +216,11 @@ impl StagedBlock {
                 Some(pass) => version1::advance_step(pass, input.reborrow())?,
                 None => rounds::advance_step(input.reborrow())?,
             };
+            if input.settlement_round.is_awaiting_demands() {
+                return Ok(outbox);
+            } else if input.settlement_round.has_unsent_demands() {
+                return Err(DecodeError::Malformed("no message of step 0 has a settlement marker"));
+            }
             self.step += 1;
         }
         let outbox = match outbox {
@@ -190,9 +250,11 @@ impl StagedBlock {
     /// Takes apart a block whose last step is done.
     pub fn finish_block(mut self, queue: &DeferredQueue) -> (OperationTable, Decisions, Owner) {
         let worklist = Worklist { queue, input: &self.operations };
-        // Only the last pass defers payments, and all shards know whether it ran.
-        self.decisions.may_have_deferrals =
-            self.version1_pass.is_some() || self.step > self.get_last_release_step();
+        // All shards know whether the last pass ran, and whether a settlement has waited.
+        self.decisions.may_have_deferrals = self.version1_pass.is_some()
+            || self.step > self.get_last_release_step()
+            || self.settlement_round.may_have_deferrals;
+        self.decisions.settlements = self.settlement_plan.map(|it| it.effects).unwrap_or_default();
         let Decisions { dispositions, supply_changes, .. } = &mut self.decisions;
         for &position in &self.supply_positions {
             if find_disposition(dispositions, position).is_some() {
@@ -217,16 +279,24 @@ impl StagedBlock {
     }
 }
 
-/// Returns the account operations to send, the positions that change the supply, and the sweeps. Refuses
-/// creations in an unregistered asset; no account has one, so payments need no such check.
+/// The admitted operations that are not transfers.
+#[derive(Default)]
+struct Classification {
+    requests: Vec<AccountRequest>,
+    supply_positions: Vec<Position>,
+    planned_positions: Vec<Position>,
+    sweeps: Sweeps,
+}
+
+/// Refuses creations in an unregistered asset; no account has one, so payments need no such check.
 fn classify_operations(
     worklist: Worklist,
     deduplication: &mut Deduplication,
     assets: &[AssetId],
     shard_count: ShardCount,
-) -> (Vec<AccountRequest>, Vec<Position>, Sweeps) {
-    let (mut requests, mut supply_positions, mut sweeps) =
-        (Vec::new(), Vec::new(), Sweeps::default());
+) -> Classification {
+    let Classification { mut requests, mut supply_positions, mut planned_positions, mut sweeps } =
+        Classification::default();
     let has_other_bodies = [worklist.input, &worklist.queue.operations]
         .iter()
         .any(|table| table.may_have_other_bodies());
@@ -234,7 +304,10 @@ fn classify_operations(
         let item = worklist.get_item(position);
         let account = match item.get_other_body() {
             None | Some(Body::Transfer { .. } | Body::Cancel) => continue,
-            Some(Body::Hold(_) | Body::Settlement(_)) => unimplemented!(), // PENDING(holds)
+            Some(Body::Hold(_) | Body::Settlement(_)) => {
+                planned_positions.push(position);
+                continue;
+            }
             Some(Body::Sweep(sweep)) => {
                 sweeps.add_sweep(position, sweep);
                 continue;
@@ -266,7 +339,7 @@ fn classify_operations(
             account,
         });
     }
-    (requests, supply_positions, sweeps)
+    Classification { requests, supply_positions, planned_positions, sweeps }
 }
 
 fn sort_dispositions(dispositions: &mut [(Position, Disposition)]) -> Result<(), DecodeError> {

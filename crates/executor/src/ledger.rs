@@ -1,32 +1,33 @@
 //! The public face of one shard: stages blocks, commits them atomically, and serves reads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, OperationTable, ShardCount, ShardId, ShardSummary,
-    StoredOperation,
+    Account, AccountId, AssetId, BlockNumber, OperationTable, ParentState, PaymentId, Settlement,
+    ShardCount, ShardId, ShardSummary, StoredOperation,
 };
 
 use crate::effects::{AppliedEffects, ChainLink, ReceivedEffects, encode_effects};
 use crate::execution::StagedBlock;
+use crate::holds::OpenHold;
 use crate::input_checksum::compute_input_checksum;
 use crate::options::LedgerOptions;
+use crate::outcomes::{BlockOutcomes, collect_results, derive_outcomes, validate_decisions};
 use crate::pipeline::{BlockStarter, StartedBlock};
-use crate::requester::combine_queue;
-use crate::settlement::{Settlement, collect_results, settle_block, validate_dispositions};
+use crate::requester::encode_deferred_demands;
 use crate::state::LedgerState;
 use crate::versions::{BeforeImage, Snapshot};
 use crate::worklist::Worklist;
 use crate::{
-    BlockInput, BlockResults, BlockStatistics, FinishedBlock, HashSeed, IdSet, Inbox, Outbox,
-    Progress, READABLE_BLOCK_COUNT,
+    BlockInput, BlockResults, BlockStatistics, FindParentState, FinishedBlock, HashSeed, IdSet,
+    Inbox, Outbox, Progress, READABLE_BLOCK_COUNT,
 };
 
-/// One shard's accounts, deferred queue, supply totals and digest.
+/// One shard's accounts, open holds, deferred queue, supply totals and digest.
 ///
 /// To execute a block, call [`Self::stage_block`] or [`Self::begin_block`], and then [`Self::advance_block`] until it finishes. To
 /// copy one, call [`Self::apply_effects`]. Reads see only committed state, also
@@ -91,19 +92,46 @@ impl ShardLedger {
         self.state.queue.ages.len() as u64
     }
 
-    /// Returns the memory of the account table and the before-images.
+    pub fn get_open_hold_count(&self) -> u64 {
+        self.state.holds.get_hold_count() as u64
+    }
+
+    /// Returns the state of `id` after the newest block, if it is an open hold.
+    pub fn find_open_hold(&self, id: PaymentId) -> Option<ParentState> {
+        self.state.holds.find_hold(id).map(OpenHold::to_state)
+    }
+
+    /// Returns a time at or before the earliest expiry of an open hold. It is after the newest
+    /// block's time, unless a hold is due. It may differ among replicas.
+    pub fn compute_expiry_bound(&mut self) -> Option<u64> {
+        self.state.holds.compute_expiry_bound(self.state.timestamp_micros)
+    }
+
+    /// Iterates over the deferred settlements, and those of the next block's `operations`.
+    pub fn list_settlements<'a>(
+        &'a self,
+        operations: &'a OperationTable,
+    ) -> impl Iterator<Item = &'a Settlement> {
+        let tables = [&self.state.queue.operations, operations].into_iter();
+        tables.filter(|table| table.may_have_other_bodies()).flat_map(|table| {
+            table.get_rows().iter().filter_map(|row| table.get_body(row).get_settlement())
+        })
+    }
+
+    /// Returns the memory of the account table, the open holds and the before-images.
     pub fn get_memory_bytes(&self) -> u64 {
         let image_bytes: usize = self.before_images.iter().map(BeforeImage::get_memory_bytes).sum();
-        (self.state.table.get_memory_bytes() + image_bytes) as u64
+        (self.state.table.get_memory_bytes() + self.state.holds.get_memory_bytes() + image_bytes)
+            as u64
     }
 
     /// Starts and stages the block after [`Self::get_block`], for a caller that does not pipeline.
     /// Returns the messages of step 0, which include the demands of deferred payments.
-    pub fn begin_block(&mut self, input: BlockInput) -> Outbox {
+    pub fn begin_block(&mut self, input: BlockInput, find_parent_state: FindParentState) -> Outbox {
         let deferred_demands = self.compute_deferred_demands(input.rules_version);
         let earlier_ids = Vec::from_iter(self.collect_deferred_ids());
         let (started, outbox) = self.create_starter().start_block(input, &earlier_ids);
-        self.stage_block(started, &[]);
+        self.stage_block(started, &[], find_parent_state);
         deferred_demands.concatenate_messages(outbox, self.state.shard_count)
     }
 
@@ -131,7 +159,7 @@ impl ShardLedger {
     /// step 0 takes them [before](Inbox::prepend_messages) those of the block's own operations.
     pub fn compute_deferred_demands(&self, rules_version: RulesVersion) -> Outbox {
         let options = self.get_options().select_rules(rules_version);
-        Outbox::from_messages(combine_queue(&self.state.queue, options).1)
+        encode_deferred_demands(&self.state.queue, options)
     }
 
     /// Returns what [`Self::compute_deferred_demands`] will after the staged block, if its last step
@@ -142,12 +170,19 @@ impl ShardLedger {
 
     /// Stages the block after [`Self::get_block`], replacing any staged block. `stored` has the
     /// history record of each of its [unresolved IDs](StartedBlock::list_unresolved_ids) that is
-    /// not deferred, by position in that list.
-    pub fn stage_block(&mut self, started: StartedBlock, stored: &[(u32, StoredOperation)]) {
+    /// not deferred, by position in that list. `find_parent_state` takes some of
+    /// [`Self::list_settlements`].
+    pub fn stage_block(
+        &mut self,
+        started: StartedBlock,
+        stored: &[(u32, StoredOperation)],
+        find_parent_state: FindParentState,
+    ) {
         let StartedBlock { block, mut staged_block, unresolved_indices, .. } = started;
         assert_eq!(block, self.state.block + 1, "a staged block must follow the newest block");
         self.abort_block();
         staged_block.attach_queue(&self.state.queue, &unresolved_indices, stored);
+        staged_block.plan_settlements(&self.state, find_parent_state);
         self.staged_block = Some(staged_block);
     }
 
@@ -212,7 +247,8 @@ impl ShardLedger {
             return Err(DecodeError::Malformed("effects belong to other operations"));
         }
         let worklist = Worklist { queue: &self.state.queue, input: &operations };
-        validate_dispositions(worklist, &received.decisions.dispositions)?;
+        validate_decisions(worklist, &received.decisions)?;
+        self.state.holds.validate_changes(&received.decisions.settlements.hold_changes)?;
         self.abort_block();
         let applied =
             received.apply_to_table(&mut self.state.table).inspect_err(|_| self.abort_block())?;
@@ -253,12 +289,13 @@ impl ShardLedger {
         } = effects;
         let state = &mut self.state;
         state.block = state.block + 1;
-        let Settlement {
+        let BlockOutcomes {
             decided,
             results: BlockResults { exceptions, resolved },
             skipped_indices,
             next_queue,
-        } = settle_block(state.block, &state.queue, operations, &decisions);
+        } = derive_outcomes(state.block, std::mem::take(&mut state.queue), operations, &decisions);
+        state.holds.apply_changes(&decisions.settlements.hold_changes);
         let may_have_deferrals = decisions.may_have_deferrals;
         (state.queue, state.may_have_deferrals) = (next_queue, may_have_deferrals);
         for (&asset, &change) in &decisions.supply_changes {
@@ -279,6 +316,7 @@ impl ShardLedger {
             balance_columns,
             period_columns,
             supply_changes: decisions.supply_changes,
+            hold_changes: decisions.settlements.hold_changes,
             effects_bytes: bytes.len(),
         });
         self.drop_expired_images();
@@ -319,6 +357,23 @@ impl ShardLedger {
         ids: &[AccountId],
     ) -> Option<Vec<Option<Account>>> {
         Some(self.get_snapshot(block)?.read_accounts(ids))
+    }
+
+    /// Returns the state of each of `ids` that is an open hold.
+    pub fn read_holds(
+        &self,
+        block: BlockNumber,
+        ids: &[PaymentId],
+    ) -> Option<Vec<Option<ParentState>>> {
+        let images = self.get_snapshot(block)?.later_images;
+        let holds = self.state.holds.find_earlier_holds(ids, images.map(|it| &it.hold_changes[..]));
+        Some(holds.into_iter().map(|hold| hold.map(OpenHold::to_state)).collect())
+    }
+
+    /// Returns, by asset, the sum of the open holds' remainders. Over all shards, it is that of `held`.
+    pub fn sum_hold_remainders(&self, block: BlockNumber) -> Option<BTreeMap<AssetId, u128>> {
+        let changes = self.get_snapshot(block)?.later_images.flat_map(|it| &it.hold_changes);
+        Some(self.state.holds.sum_earlier_remainders(changes))
     }
 
     /// Returns a page of accounts in creation order, and the cursor of the next page, if any. The

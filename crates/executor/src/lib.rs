@@ -9,7 +9,8 @@
 //! | grant, at odd steps | owner | grants below the demand, with the unused allowance; refusals of account operations |
 //!
 //! A block ends with a demand round without demands. Blocks that were cut under rules version 1
-//! take the rounds of the module `version1` instead. The passes of the module `sweep` follow.
+//! take the rounds of the module `version1` instead. The passes of the module `sweep` follow. The
+//! module `settlements` adds one round after step 0 to a block with holds, settlements or expiries.
 //!
 //! The crate is pure. Messages and effects are functions of the committed state and the block's
 //! input, so they are byte-identical on all replicas of a shard.
@@ -24,6 +25,7 @@ mod effects;
 mod execution;
 mod grants;
 mod hash;
+mod holds;
 mod id_set;
 mod inbox;
 mod index_column;
@@ -32,6 +34,7 @@ mod invariants;
 mod ledger;
 mod message;
 mod options;
+mod outcomes;
 mod owner;
 mod period_changes;
 mod period_recount;
@@ -46,7 +49,7 @@ mod requester;
 mod rewind;
 mod rounds;
 mod selection;
-mod settlement;
+mod settlements;
 mod sort;
 mod staged_limits;
 mod state;
@@ -76,6 +79,7 @@ pub use message::Outbox;
 pub use pipeline::{BlockStarter, StartedBlock};
 pub use priority::compute_first_shard;
 pub use replay::{Replay, ReplayError, UsageReplay, find_overlapping_shards};
+pub use settlements::{FindParentState, find_no_parent};
 pub use supply_sum::SupplySum;
 pub use sweep::MAX_SWEEP_PASS_COUNT;
 pub use versions::PartialSummary;
@@ -87,7 +91,7 @@ pub const MAX_PASS_COUNT: u8 = 4;
 pub const MAX_STEP_COUNT: u8 = MAX_PAYMENT_STEP_COUNT + 2 * MAX_SWEEP_PASS_COUNT;
 /// The same for a block without sweeps.
 pub const MAX_PAYMENT_STEP_COUNT: u8 = options::VERSION1_MAX_PASS_COUNT * version1::ROUND_COUNT;
-const _: () = assert!(MAX_PASS_COUNT * rounds::ROUND_COUNT < MAX_PAYMENT_STEP_COUNT);
+const _: () = assert!(MAX_PASS_COUNT * rounds::ROUND_COUNT + 1 < MAX_PAYMENT_STEP_COUNT);
 
 /// A payment that is undecided after this many deferrals is refused as `contended`.
 pub const MAX_AGE: u8 = mergeledger_protocol::rules::MAX_DEFERRAL_COUNT;
@@ -109,6 +113,9 @@ pub struct BlockInput {
     pub stored: Vec<(u32, StoredOperation)>,
     /// The indices of `operations` that get no outcome, sorted. None of them is in `stored`.
     pub skipped_indices: Vec<u32>,
+    /// Whether the shard releases its due holds also if it has no hold or settlement to execute.
+    pub has_expiry_trigger: bool,
+    pub max_open_hold_count: u32,
 }
 
 #[derive(Debug)]
@@ -121,13 +128,13 @@ pub enum Progress {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FinishedBlock {
-    /// Every ID first decided in this block: new, formerly deferred, or cancelled while unseen.
+    /// Every ID first decided in this block: new, formerly deferred, cancelled while unseen, or an expiry's.
     pub decided: DecidedBlock,
     /// Sorted by index into the input. Every other operation committed in this block.
     pub exceptions: Vec<(u32, OperationResult)>,
     /// As in the input. They are `Deferred` in `exceptions`.
     pub skipped_indices: Vec<u32>,
-    /// The IDs that were deferred before this block and are decided in it.
+    /// The IDs that were deferred before this block and get a result in it.
     pub resolved: Vec<(PaymentId, Outcome)>,
     /// The input of [`ShardLedger::apply_effects`] on a replica that does not execute this block.
     pub effects: Bytes,

@@ -2,12 +2,13 @@
 //!
 //! They depend on those blocks only through the IDs that each admitted, which no round changes. So
 //! they are the same whenever a replica computes them. What does depend on outcomes comes later: the
-//! demands of deferred payments are messages of their own, and a repeat gets its result when its
+//! demands of deferred payments are messages of their own, holds and settlements have a
+//! [round](crate::settlements) of their own, and a repeat gets its result when its
 //! block is staged.
 
 use std::sync::Arc;
 
-use mergeledger_types::{BlockNumber, PaymentId};
+use mergeledger_types::{BlockNumber, OperationTable, PaymentId};
 
 use crate::execution::StagedBlock;
 use crate::id_set::IdSet;
@@ -50,6 +51,10 @@ impl StartedBlock {
     /// Returns the IDs that this block is the first to admit, those of winning cancels included.
     pub fn get_first_ids(&self) -> &Arc<IdSet> {
         &self.first_ids
+    }
+
+    pub fn get_operations(&self) -> &OperationTable {
+        self.staged_block.get_operations()
     }
 
     /// Returns the ID of each operation that repeats one of `earlier_ids`.

@@ -3,7 +3,7 @@
 //! Each *source* shard of the backup has a checkpoint at a block of its own. An outcome applies to an
 //! account if it is later than the checkpoint of that account's source shard. The *target* shards
 //! may have another count. Changes of balances and held amounts commute, and limit updates are sorted before they apply,
-//! so the outcomes may come in any order. That order decides only the accounts' indices.
+//! so the outcomes may come in any order. That order decides only that of the accounts and holds.
 //! Period usage takes a [second pass](crate::period_recount).
 
 #![deny(clippy::wildcard_enum_match_arm)]
@@ -19,6 +19,7 @@ use mergeledger_types::{
 
 use crate::effects::Supply;
 use crate::hash::HashSeed;
+use crate::holds::HoldReplay;
 use crate::period_changes::{Counters, PeriodChange};
 use crate::period_recount::{
     BlockTime, PeriodRecount, Transition, collect_usage_entries, have_equal_counters,
@@ -32,6 +33,8 @@ pub enum ReplayError {
     Checkpoint(ShardId, DecodeError),
     #[error("the backup is inconsistent: account {0} {1}")]
     Inconsistent(AccountId, &'static str),
+    #[error("the backup is inconsistent: hold {0} lacks its own record, or that of a settlement")]
+    IncompleteHold(PaymentId),
     #[error(
         "the backup does not record the order of the updates of account {account} in block \
          {block}; restore an earlier block, or one after the next checkpoint"
@@ -60,6 +63,7 @@ struct Target {
     /// Modulo 2^64, and never 0. They are applied once all accounts exist.
     held_differences: BTreeMap<AccountId, u64>,
     recount: PeriodRecount,
+    hold_replay: HoldReplay,
 }
 
 /// A [`Replay`] whose balances, held amounts and limits are final.
@@ -99,6 +103,7 @@ impl Replay {
                 pending_differences: BTreeMap::new(),
                 held_differences: BTreeMap::new(),
                 recount: PeriodRecount::default(),
+                hold_replay: HoldReplay::default(),
             })
         };
         let targets = target_count.iter_shards().map(create_target).collect();
@@ -186,6 +191,13 @@ impl Replay {
             }
         }
         let target_count = self.get_target_count();
+        for hold in state.holds.iter_holds() {
+            if let Some(target) =
+                &mut self.targets[target_count.get_payment_shard(hold.id).to_index()]
+            {
+                target.state.holds.put_hold(&hold);
+            }
+        }
         for account in (0..state.account_count).map(|index| state.table.get_account(index)) {
             if let Some(target) =
                 &mut self.targets[target_count.get_account_shard(account.id).to_index()]
@@ -206,6 +218,13 @@ impl Replay {
         for record in decided.iter_records().filter(|record| record.refusal.is_none()) {
             if let BodyView::Other(body) = record.body {
                 self.apply_account_operation(source, decided, record.id, body)?;
+                let shard = self.get_target_count().get_payment_shard(record.id);
+                if block > self.checkpoint_blocks[source.to_index()]
+                    && let Some(Target { state, hold_replay, .. }) =
+                        &mut self.targets[shard.to_index()]
+                {
+                    hold_replay.apply_record(&mut state.holds, record, decided.timestamp_micros);
+                }
             }
             if let Some(change) = record.get_held_change()
                 && let Some(target) = self.find_target(block, change.account)
@@ -410,6 +429,9 @@ impl Target {
     ) -> Result<Vec<u8>, ReplayError> {
         if let Some(&account) = self.pending_differences.keys().next() {
             return Err(ReplayError::Inconsistent(account, "has payments, but is never created"));
+        }
+        if let Some(hold) = self.hold_replay.find_incomplete_hold() {
+            return Err(ReplayError::IncompleteHold(hold));
         }
         let account_count = self.state.table.get_account_count();
         let state = LedgerState { block, timestamp_micros, account_count, ..self.state };

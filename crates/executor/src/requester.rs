@@ -14,6 +14,7 @@ use crate::message::{GrantRecord, Messages, Outbox};
 use crate::options::ExecutionOptions;
 use crate::priority::Tier;
 use crate::renewal::RenewedPayments;
+use crate::settlements::{has_planned_operation, mark_messages};
 use crate::sort::sort_by_radix;
 use crate::worklist::{DeferredQueue, Disposition, Position, Worklist};
 
@@ -70,11 +71,14 @@ impl UndecidedPayments {
     }
 }
 
+/// Returns the messages that precede those of step 0 in the block after that of `queue`.
+pub fn encode_deferred_demands(queue: &DeferredQueue, options: ExecutionOptions) -> Outbox {
+    let outbox = Outbox::from_messages(combine_queue(queue, options).1);
+    mark_messages(outbox, has_planned_operation(&queue.operations), options.shard_count)
+}
+
 /// Returns the first pass's demands for the payments of `queue`, and their messages.
-pub fn combine_queue(
-    queue: &DeferredQueue,
-    options: ExecutionOptions,
-) -> (CombinedDemands, Messages) {
+fn combine_queue(queue: &DeferredQueue, options: ExecutionOptions) -> (CombinedDemands, Messages) {
     let worklist = Worklist { queue, input: &OperationTable::default() };
     let payments = (0..worklist.get_length()).map(|position| (position, Tier::FIRST));
     combine_deltas(worklist, payments, 2 * queue.operations.get_max_leg_count(), options)

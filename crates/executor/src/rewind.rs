@@ -1,4 +1,4 @@
-//! Computes a shard's accounts and supply at a block before its checkpoint, for a backup.
+//! Computes a shard's accounts, open holds and supply at a block before its checkpoint, for a backup.
 
 use bytes::Bytes;
 use mergeledger_protocol::{DecodeError, decode_prefix};
@@ -35,6 +35,10 @@ impl LedgerState {
             // Effects lack the previous time, and a restore does not read it.
             state.timestamp_micros = 0;
             state.account_count -= created_accounts.get_account_count();
+            let hold_changes = received.decisions.settlements.hold_changes.iter();
+            let inverse_changes = Vec::from_iter(hold_changes.map(|change| change.to_inverse()));
+            state.holds.validate_changes(&inverse_changes)?;
+            state.holds.apply_changes(&inverse_changes);
             for (asset, change) in received.decisions.supply_changes {
                 state.supply.entry(asset).or_default().subtract_supply(change);
             }

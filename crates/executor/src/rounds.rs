@@ -15,6 +15,7 @@ use crate::release::{SuffixRecord, append_releases, visit_suffix};
 use crate::renewal::{RenewedPayments, decode_renewals};
 use crate::requester::Requester;
 use crate::selection::{Exclusions, decide_payments};
+use crate::settlements::{SettlementPlan, SettlementRound};
 use crate::table::AccountTable;
 use crate::worklist::{Disposition, Position, Worklist};
 
@@ -30,13 +31,28 @@ pub struct StepInput<'a> {
     pub dispositions: &'a mut Vec<(Position, Disposition)>,
     pub requester: &'a mut Requester,
     pub owner: &'a mut Owner,
+    pub settlement_round: &'a mut SettlementRound,
+    pub settlement_plan: &'a mut Option<SettlementPlan>,
 }
 
 impl StepInput<'_> {
     pub fn reborrow(&mut self) -> StepInput<'_> {
         let Self { step, options, inbox, worklist, .. } = *self;
-        let Self { table, dispositions, requester, owner, .. } = self;
-        StepInput { step, options, inbox, table, worklist, dispositions, requester, owner }
+        let Self {
+            table, dispositions, requester, owner, settlement_round, settlement_plan, ..
+        } = self;
+        StepInput {
+            step,
+            options,
+            inbox,
+            table,
+            worklist,
+            dispositions,
+            requester,
+            owner,
+            settlement_round,
+            settlement_plan,
+        }
     }
 }
 
@@ -49,7 +65,7 @@ pub fn advance_step(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 }
 
 fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
-    let StepInput { step, options, inbox, table, owner, .. } = input;
+    let StepInput { step, options, inbox, table, owner, settlement_round, .. } = input;
     let is_renewal = step > 0 && options.has_renewals();
     let received = if is_renewal {
         decode_renewals(inbox, owner, options.has_counts())?
@@ -58,6 +74,11 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     };
     let mut records = MessagesBuilder::default();
     if step == 0 {
+        if received.has_settlement_marker
+            && let Some(outbox) = settlement_round.start_round(inbox)
+        {
+            return Ok(Some(outbox));
+        }
         for (source, refusal) in owner.apply_account_operations::<Grant>(table, &received)? {
             records.push_record(source, &refusal);
         }
@@ -104,7 +125,9 @@ fn apply_releases(
 }
 
 fn handle_grants(input: StepInput) -> Result<Outbox, DecodeError> {
-    let StepInput { step, options, inbox, worklist, dispositions, requester, .. } = input;
+    let StepInput {
+        step, options, inbox, worklist, dispositions, requester, settlement_plan, ..
+    } = input;
     // The payments that the previous pass left undecided.
     dispositions.retain(|entry| entry.1 != Disposition::Deferred);
     let renewed = requester.renewed.take();
@@ -119,6 +142,9 @@ fn handle_grants(input: StepInput) -> Result<Outbox, DecodeError> {
     }
     dispositions
         .extend(undecided.payments.iter().map(|payment| (payment.position, Disposition::Deferred)));
+    if let Some(plan) = settlement_plan {
+        plan.handle_grants(worklist, is_last_pass, dispositions, &mut requester.demands);
+    }
     let messages = if options.has_renewals() {
         let renewed = requester.renewed.insert(RenewedPayments { undecided, limited });
         let messages = renewed.encode_renewals(&requester.demands, options);

@@ -1,8 +1,8 @@
 //! A shard's committed state, and its checkpoint format.
 //!
 //! A checkpoint is its [format](encode_format) (one byte), a postcard [`Header`], and the accounts in
-//! creation order. If one of them has period limits, the block's time follows. It is equal on all
-//! replicas at one block. The storage layer adds the checksum.
+//! creation order. If one of them has period limits, the block's time follows, and then the open
+//! holds, if there are any. It is equal on all replicas at one block. The storage layer adds the checksum.
 
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{BlockNumber, Operation, ShardCount, ShardId};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::MAX_AGE;
 use crate::effects::{SupplyByAsset, decode_format, encode_format};
 use crate::hash::HashSeed;
+use crate::holds::HoldTable;
 use crate::table::{AccountIndex, AccountTable};
 use crate::worklist::DeferredQueue;
 
@@ -25,6 +26,7 @@ pub struct LedgerState {
     pub queue: DeferredQueue,
     /// Equal on all shards at one block. If false, every shard's queue is empty.
     pub may_have_deferrals: bool,
+    pub holds: HoldTable,
     pub table: AccountTable,
     /// The table's further accounts belong to the staged block.
     pub account_count: AccountIndex,
@@ -58,6 +60,7 @@ impl LedgerState {
             supply: SupplyByAsset::new(),
             queue: DeferredQueue::default(),
             may_have_deferrals: false,
+            holds: HoldTable::new(seed),
             table: AccountTable::new(seed),
             account_count: 0,
         }
@@ -78,6 +81,9 @@ impl LedgerState {
         self.table.encode_accounts(0..self.account_count, &mut output);
         if self.table.has_periods(self.account_count) {
             encode_into(&self.timestamp_micros, &mut output);
+        }
+        if self.holds.get_hold_count() > 0 {
+            self.holds.encode_holds(&mut output);
         }
         output
     }
@@ -117,6 +123,10 @@ impl LedgerState {
         let account_count = table.get_account_count();
         let timestamp_micros =
             if table.has_periods(account_count) { decode_prefix(&mut input)? } else { 0 };
+        let holds = match input {
+            [] => HoldTable::new(seed),
+            _ => HoldTable::decode(&mut input, seed)?,
+        };
         if !input.is_empty() {
             return Err(DecodeError::from_value("trailing byte count", input.len(), 0));
         }
@@ -129,6 +139,7 @@ impl LedgerState {
             supply,
             queue,
             may_have_deferrals,
+            holds,
             table,
             account_count,
         })

@@ -11,6 +11,7 @@ use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardS
 
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::hash_account;
+use crate::holds::HoldChange;
 use crate::period_changes::{Counters, PeriodColumns};
 use crate::table::{AccountIndex, AccountTable};
 
@@ -34,13 +35,17 @@ pub struct BeforeImage {
     pub balance_columns: Bytes,
     pub period_columns: Bytes,
     pub supply_changes: SupplyByAsset,
+    pub hold_changes: Vec<HoldChange>,
     /// The length of the effects, which the columns keep allocated.
     pub effects_bytes: usize,
 }
 
 impl BeforeImage {
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.previous_limits[..]) + self.effects_bytes
+        size_of::<Self>()
+            + size_of_val(&self.previous_limits[..])
+            + size_of_val(&self.hold_changes[..])
+            + self.effects_bytes
     }
 
     fn decode_columns(&self) -> (BalanceColumns<'_>, PeriodColumns<'_>) {

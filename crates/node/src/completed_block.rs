@@ -1,5 +1,7 @@
 //! The result of a block, which a replica produces and ingest turns into replies.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use mergeledger_executor::{BlockResults, BlockStatistics, Outbox};
 use mergeledger_protocol::client::OperationResult;
@@ -20,10 +22,23 @@ pub(crate) struct CompletedBlock {
     pub resolved: Vec<(PaymentId, Outcome)>,
     pub effects: Bytes,
     pub may_have_deferrals: bool,
+    /// From the block's time to a bound on the shard's next expiry. Zero if a hold is due.
+    pub expiry_delay: Option<Duration>,
     pub digest: ShardDigest,
     pub statistics: BlockStatistics,
     pub account_count: u64,
     pub account_table_bytes: u64,
+}
+
+impl CompletedBlock {
+    /// Returns whether the shard needs an expiry trigger. That takes effect two blocks later, so long
+    /// blocks need it before a hold is due. With short ones, a shard that executes settlements in
+    /// every block needs none.
+    pub fn is_expiry_near(&self, block_interval: Duration) -> bool {
+        const TOLERATED_DELAY: Duration = Duration::from_secs(1);
+        let lead_time = (2 * block_interval).saturating_sub(TOLERATED_DELAY);
+        self.expiry_delay.is_some_and(|delay| delay <= lead_time)
+    }
 }
 
 /// The results of an unfinished block, after one of its grant rounds.

@@ -15,6 +15,8 @@ use crate::timing::Timing;
 /// Also the interval for which the timeouts are tuned. Shorter intervals scale some of them.
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 pub const MIN_ID_WINDOW_BLOCK_COUNT: u64 = 16;
+/// Per shard. Each replica needs at most 160 MB for them.
+pub const DEFAULT_MAX_OPEN_HOLD_COUNT: u32 = 2_000_000;
 
 /// Increases whenever a replica of the shard restarts or moves, which closes its streams and
 /// discards its reports.
@@ -63,6 +65,9 @@ pub struct ClusterConfig {
     /// The highest ID of a removed node. No such ID can be reused.
     #[serde(default)]
     pub max_removed_node: Option<NodeId>,
+    /// Overrides [`DEFAULT_MAX_OPEN_HOLD_COUNT`]. Outcomes depend on it, so it never changes.
+    #[serde(default)]
+    pub max_open_holds_per_shard: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +199,7 @@ impl ClusterConfig {
             earlier_gaps: Vec::new(),
             unrestorable_blocks: Vec::new(),
             max_removed_node: None,
+            max_open_holds_per_shard: None,
             rules: vec![RulesActivation {
                 version: RulesVersion::LATEST,
                 first_block: BlockNumber(0),
@@ -234,6 +240,11 @@ impl ClusterConfig {
         const DURATION: Duration = Duration::from_millis(3200);
         (self.id_window_block_count)
             .unwrap_or_else(|| self.convert_to_block_count(DURATION).max(MIN_ID_WINDOW_BLOCK_COUNT))
+    }
+
+    /// Returns the limit of each shard, above which it refuses holds as `too_many_holds`.
+    pub fn get_max_open_hold_count(&self) -> u32 {
+        self.max_open_holds_per_shard.unwrap_or(DEFAULT_MAX_OPEN_HOLD_COUNT)
     }
 
     pub fn find_indexer_address(&self) -> Option<&str> {

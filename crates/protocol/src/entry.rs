@@ -1,5 +1,6 @@
 //! The payload of a stream entry: a marker, the checked block (a varint), and [batches](crate::batch).
 //!
+//! An entry without batches is an *expiry trigger*: its block releases the shard's due holds.
 //! An entry of disk format 1 has only batches, none of which starts with the marker.
 
 use mergeledger_types::BlockNumber;

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use mergeledger_executor::{
-    BlockInput, HashSeed, Inbox, MAX_STEP_COUNT, Outbox, Progress, ShardLedger,
+    BlockInput, HashSeed, Inbox, MAX_STEP_COUNT, Outbox, Progress, ShardLedger, find_no_parent,
 };
 use mergeledger_fuzz::{define_target, prepend_selector, samples::*, split_selector};
 use mergeledger_protocol::rules::RulesVersion;
@@ -49,6 +49,8 @@ fn create_input(ledger: &ShardLedger, shard: ShardId) -> BlockInput {
         operations,
         stored: vec![],
         skipped_indices: vec![],
+        has_expiry_trigger: false,
+        max_open_hold_count: u32::MAX,
     }
 }
 
@@ -59,7 +61,7 @@ fn collect_inbox(outboxes: &[Outbox], shard: ShardId) -> Vec<Bytes> {
 fn execute_block(ledgers: &mut [ShardLedger]) -> Fixture {
     let mut fixture = Fixture { checkpoint: ledgers[0].encode_checkpoint(), ..Fixture::default() };
     let mut outboxes: Vec<_> = (SHARD_COUNT.iter_shards().zip(&mut *ledgers))
-        .map(|(shard, ledger)| ledger.begin_block(create_input(ledger, shard)))
+        .map(|(shard, ledger)| ledger.begin_block(create_input(ledger, shard), &find_no_parent))
         .collect();
     while !outboxes.is_empty() {
         fixture.inboxes.push(collect_inbox(&outboxes, SHARD));
@@ -89,7 +91,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
 }
 
 fn run_rounds(ledger: &mut ShardLedger, replaced_step: usize, message: &[u8]) {
-    ledger.begin_block(create_input(ledger, SHARD));
+    ledger.begin_block(create_input(ledger, SHARD), &find_no_parent);
     for (step, mut inbox) in FIXTURE.inboxes.iter().cloned().enumerate() {
         if step == replaced_step {
             inbox[1] = Bytes::copy_from_slice(message);

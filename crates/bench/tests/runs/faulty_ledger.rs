@@ -199,7 +199,7 @@ impl FaultyLedger {
             .collect();
         let assets = self.config.assets.iter().map(|asset| asset.id).collect();
         let block = self.ledger.get_block() + 1;
-        let mut outbox = self.ledger.begin_block(BlockInput {
+        let input = BlockInput {
             skipped_indices: Vec::new(),
             block,
             rules_version: RulesVersion::LATEST,
@@ -207,7 +207,10 @@ impl FaultyLedger {
             assets,
             operations,
             stored,
-        });
+            has_expiry_trigger: false,
+            max_open_hold_count: u32::MAX,
+        };
+        let mut outbox = self.ledger.begin_block(input, &mergeledger_executor::find_no_parent);
         loop {
             match self.ledger.advance_block(&[outbox.get_message(SHARD)].iter().collect()).unwrap()
             {

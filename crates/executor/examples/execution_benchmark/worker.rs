@@ -79,9 +79,13 @@ impl Worker<'_> {
                 operations,
                 stored: Vec::new(),
                 skipped_indices: Vec::new(),
+                has_expiry_trigger: false,
+                max_open_hold_count: 0,
             };
             let mut duration = Duration::ZERO;
-            outboxes.push(measure_call(&mut duration, || ledger.begin_block(input)));
+            outboxes.push(measure_call(&mut duration, || {
+                ledger.begin_block(input, &mergeledger_executor::find_no_parent)
+            }));
             sample.record_call(index, 0, duration);
         }
         for step in 0.. {

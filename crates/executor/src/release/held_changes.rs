@@ -70,7 +70,6 @@ impl HeldChanges {
     }
 
     /// Requires that the first pass's grants are decoded, and have not refused the demand.
-    #[allow(dead_code)] // PENDING(holds)
     pub fn add_settlement(&mut self, demand_index: u32, settlement: HoldSettlement) {
         let starts = self.starts.get(&demand_index).copied().unwrap_or_default();
         let sum = self.unsent_changes.entry(demand_index).or_default();

@@ -109,7 +109,10 @@ fn account_operation_after_the_first_pass_is_rejected() {
     let mut begin_block = |body| {
         let input = row.build_inputs(&[build_operation(1, body)]).remove(0);
         row.ledgers[0].abort_block();
-        collect_inbox(&[row.ledgers[0].begin_block(input)], 0)
+        collect_inbox(
+            &[row.ledgers[0].begin_block(input, &mergeledger_executor::find_no_parent)],
+            0,
+        )
     };
     let update = begin_block(build_update(0, |patch| patch.debit_cap_per_block = Some(Some(1))));
     let demand = begin_block(build_payment(0, 1, 50));

@@ -114,7 +114,7 @@ pub fn stage_block(
     report: &BlockReport,
     step_count: usize,
 ) {
-    assert_eq!(ledger.begin_block(input), report.outboxes[0][shard]);
+    assert_eq!(ledger.begin_block(input, &find_no_parent), report.outboxes[0][shard]);
     for step in 0..step_count {
         let progress = ledger.advance_block(&collect_inbox(&report.outboxes[step], shard)).unwrap();
         assert!(
@@ -172,7 +172,7 @@ proptest! {
                 let ids = (0..).zip(started.list_unresolved_ids());
                 let mut stored = Vec::from_iter(ids.filter_map(|(position, id)| Some((position, row.history.get(&id)?.clone()))));
                 stored.retain(|hit| hit.1.outcome.get_block() == replica.get_block());
-                replica.stage_block(started, &stored);
+                replica.stage_block(started, &stored, &find_no_parent);
                 for (step, outboxes) in report.outboxes.iter().enumerate() {
                     match replica.advance_block(&collect_inbox(outboxes, shard)).unwrap() {
                         Progress::Send(outbox) => prop_assert_eq!(&outbox, &report.outboxes[step + 1][shard]),
@@ -268,7 +268,7 @@ fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
 }
 
 /// Starts `input` with only the history that `ledger` has finished.
-fn start_block(
+pub fn start_block(
     ledger: &ShardLedger,
     input: &BlockInput,
     previous: Option<&StartedBlock>,

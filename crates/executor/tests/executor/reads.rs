@@ -113,7 +113,7 @@ fn large_table_survives_an_aborted_growth_and_a_checkpoint() {
     let operations: Vec<_> =
         build_creations(90_000..300_000, limits).map(|body| row.assign_id(body, 1)).collect();
     let input = row.build_inputs(&operations).remove(0);
-    let outbox = row.ledgers[0].begin_block(input);
+    let outbox = row.ledgers[0].begin_block(input, &mergeledger_executor::find_no_parent);
     row.ledgers[0].advance_block(&collect_inbox(&[outbox], 0)).unwrap();
     row.ledgers[0].abort_block();
 

@@ -10,19 +10,19 @@ use rand::{Rng, prelude::*};
 use crate::generators::generate_scenario;
 
 const SEED: HashSeed = HashSeed(1);
-const BASE_BLOCK: BlockNumber = BlockNumber(1000);
+pub const BASE_BLOCK: BlockNumber = BlockNumber(1000);
 
 /// Indexed by shard, and then by block.
-struct Backup {
-    checkpoints: Vec<Vec<Vec<u8>>>,
-    blocks: Vec<Vec<DecidedBlock>>,
-    start_block: Option<BlockNumber>,
+pub struct Backup {
+    pub checkpoints: Vec<Vec<Vec<u8>>>,
+    pub blocks: Vec<Vec<DecidedBlock>>,
+    pub start_block: Option<BlockNumber>,
     /// Selects the order of the blocks.
-    order_seed: u64,
+    pub order_seed: u64,
 }
 
 impl Backup {
-    fn replay_shard(
+    pub fn replay_shard(
         &self,
         checkpoint_blocks: &[BlockNumber],
         (shard, shard_count): (ShardId, ShardCount),
@@ -49,7 +49,7 @@ impl Backup {
 }
 
 /// History does not keep the order within a block.
-fn shuffle_block(decided: &DecidedBlock, rng: &mut StdRng) -> DecidedBlock {
+pub fn shuffle_block(decided: &DecidedBlock, rng: &mut StdRng) -> DecidedBlock {
     let mut records = Vec::from_iter(decided.iter_records());
     records.shuffle(rng);
     let mut shuffled =

@@ -1,5 +1,6 @@
 //! One replica of every shard, with an in-memory history and exchange.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -19,6 +20,10 @@ pub struct Row {
     /// Applies from `first_netting_block` on.
     rules_version: RulesVersion,
     pub clock: Clock,
+    /// These apply to every shard in the following blocks.
+    pub has_expiry_trigger: bool,
+    pub max_open_hold_count: u32,
+    pub actor: ActorId,
     next_id: u128,
 }
 
@@ -77,6 +82,9 @@ impl Row {
             first_netting_block: BlockNumber(0),
             rules_version: RulesVersion::LATEST,
             clock: Clock::DEFAULT,
+            has_expiry_trigger: false,
+            max_open_hold_count: u32::MAX,
+            actor: ActorId::NONE,
             next_id: 1 << 64,
         }
     }
@@ -142,6 +150,8 @@ impl Row {
             operations: OperationTable::default(),
             stored: Vec::new(),
             skipped_indices: Vec::new(),
+            has_expiry_trigger: self.has_expiry_trigger,
+            max_open_hold_count: self.max_open_hold_count,
         };
         let mut inputs = vec![empty_input; self.ledgers.len()];
         for operation in operations {
@@ -151,15 +161,22 @@ impl Row {
                 .stored
                 .extend(self.history.get(&operation.id).map(|stored| (index, stored.clone())));
             input.operations.push_operation(operation.clone());
+            input.operations.set_actors(index as usize, [self.actor]);
         }
         inputs
     }
 
     pub fn execute_block(&mut self, operations: &[Operation]) -> BlockReport {
         let inputs = self.build_inputs(operations);
-        let first_outboxes =
-            self.ledgers.iter_mut().zip(inputs).map(|(ledger, input)| ledger.begin_block(input));
+        let records = LazyCell::new(|| FamilyRecords::new(self.history.values()));
+        let find_state = |settlement: &Settlement| records.find_parent_state(settlement, None);
+        let first_outboxes = self
+            .ledgers
+            .iter_mut()
+            .zip(inputs)
+            .map(|(ledger, input)| ledger.begin_block(input, &find_state));
         let mut outboxes: Vec<Vec<Outbox>> = vec![first_outboxes.collect()];
+        drop(records);
         let (mut finished, mut early_results) = (Vec::new(), Vec::new());
         while finished.is_empty() {
             let mut next_outboxes = Vec::new();

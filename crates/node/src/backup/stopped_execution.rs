@@ -61,6 +61,7 @@ pub fn execute_stopped_block(
             assets: crate::sequencer_view::list_assets(config, block),
             rules_version: config.get_rules_version(block),
             id_window: config.get_id_window(),
+            max_open_hold_count: config.get_max_open_hold_count(),
             fault: None,
         };
         outboxes.push(shard.begin_block(source).map_err(convert_error(shard.id))?);

@@ -295,6 +295,16 @@ impl Execution {
         let (assets, rules_version) =
             (context.feed.get_assets(block), context.feed.config.get_rules_version(block));
         let (id_window, fault) = (context.feed.config.get_id_window(), context.execution_fault);
-        Some(CutSource { shard: self.id, cut, entries, assets, rules_version, id_window, fault })
+        let max_open_hold_count = context.feed.config.get_max_open_hold_count();
+        Some(CutSource {
+            shard: self.id,
+            cut,
+            entries,
+            assets,
+            rules_version,
+            id_window,
+            max_open_hold_count,
+            fault,
+        })
     }
 }

@@ -6,6 +6,7 @@ use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::StreamId;
 use mergeledger_protocol::decisions::{DecisionStage, Decisions};
+use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::{EntryId, ReplicaMessage, RoundId};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
@@ -26,6 +27,9 @@ pub(super) struct Streams {
     held_decisions: VecDeque<Decisions>,
     /// Entries, own ones included, whose writer waits for this replica's vote.
     unacknowledged: BTreeSet<EntryId>,
+    /// Whether the next append has an entry without operations. The block that takes it is not idle,
+    /// and releases the shard's due holds.
+    is_expiry_trigger_due: bool,
 }
 
 impl Streams {
@@ -33,7 +37,16 @@ impl Streams {
         let writer = create_writer(shard, context);
         let (intake, replies, sibling_decisions, held_decisions, unacknowledged) =
             Default::default();
-        Self { shard, intake, writer, replies, sibling_decisions, held_decisions, unacknowledged }
+        Self {
+            shard,
+            intake,
+            writer,
+            replies,
+            sibling_decisions,
+            held_decisions,
+            unacknowledged,
+            is_expiry_trigger_due: false,
+        }
     }
 
     /// Opens a new stream if the shard's epoch has changed. The cuts up to that change must have
@@ -63,6 +76,10 @@ impl Streams {
         // Behind a longer backlog, every entry would expire and be appended at its end again.
         if self.writer.count_pending_cuts(context.limits.max_cut_bytes) > margin_block_count {
             return false;
+        }
+        if std::mem::take(&mut self.is_expiry_trigger_due) {
+            let payload = EntryPayload::encode(verified_block, &[]);
+            self.unacknowledged.insert(self.writer.append_entry(payload.into(), log, context));
         }
         let oldest_block = verified_block.saturating_sub(margin_block_count);
         if !self.intake.has_checked_parts(oldest_block) {
@@ -112,6 +129,8 @@ impl Streams {
             entries: layout.select_entries(writer, exceptions, skipped_indices),
             resolved: resolved.clone(),
         };
+        self.is_expiry_trigger_due = context.feed.is_registered()
+            && completed.is_expiry_near(context.feed.config.block_interval);
         let own = self.publish_decisions(select_decisions, context);
         self.sibling_decisions.verify_decisions(&own, context);
         if !own.entries.is_empty() || !own.resolved.is_empty() {
@@ -180,6 +199,7 @@ impl Streams {
         let addresses = addresses.chain(self.replies.take_all_addresses());
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
         self.held_decisions.clear();
+        self.is_expiry_trigger_due = false;
         self.sibling_decisions = SiblingDecisions::default();
     }
 

@@ -29,6 +29,7 @@ pub(crate) struct CutSource {
     pub assets: Arc<[AssetId]>,
     pub rules_version: RulesVersion,
     pub id_window: u64,
+    pub max_open_hold_count: u32,
     pub fault: Option<ExecutionFault>,
 }
 
@@ -40,6 +41,8 @@ pub(super) struct LoadedBlock {
 pub(super) struct DecodedEntries {
     pub operations: OperationTable,
     pub layout: BlockLayout,
+    /// Whether an entry has no operations.
+    has_expiry_trigger: bool,
     /// Of each entry.
     checked_blocks: Vec<Option<BlockNumber>>,
 }
@@ -56,12 +59,21 @@ impl CutSource {
         store: &ShardStore,
         last_stored_block: BlockNumber,
     ) -> Result<LoadedBlock, ShardError> {
-        let Self { shard, cut, entries, assets, rules_version, id_window, fault } = self;
+        let Self {
+            shard,
+            cut,
+            entries,
+            assets,
+            rules_version,
+            id_window,
+            max_open_hold_count,
+            fault,
+        } = self;
         let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
         let decoded = decode_entries(log_reader, cut.get_shard_ranges(shard).to_vec(), entries)?;
         let (unchecked, skipped_indices) =
             decoded.classify_indices(block.saturating_sub(id_window), last_stored_block);
-        let DecodedEntries { mut operations, layout, .. } = decoded;
+        let DecodedEntries { mut operations, layout, has_expiry_trigger, .. } = decoded;
         if let Some(alter_operations) = fault {
             alter_operations(&mut operations);
         }
@@ -74,6 +86,8 @@ impl CutSource {
             operations,
             stored,
             skipped_indices,
+            has_expiry_trigger,
+            max_open_hold_count,
         };
         Ok(LoadedBlock { input, layout })
     }
@@ -134,15 +148,22 @@ pub(super) fn decode_entries(
         entries.iter().map(EntrySource::get_byte_count).sum::<usize>() / OPERATION_BYTES,
     );
     let (mut entry_offsets, mut checked_blocks) = (Vec::new(), Vec::new());
+    let mut has_expiry_trigger = false;
     for entry in entries {
         let entry = entry.load_entry(log_reader)?;
         let payload = EntryPayload::decode(&entry.batches)?;
         entry_offsets.push(operations.len() as u32);
         checked_blocks.push(payload.checked_block);
+        has_expiry_trigger |= payload.batches.is_empty();
         match payload.checked_block {
             Some(_) => decode_batches(payload.batches, &mut operations)?,
             None => decode_stored_batches(payload.batches, &mut operations)?,
         }
     }
-    Ok(DecodedEntries { operations, layout: BlockLayout { ranges, entry_offsets }, checked_blocks })
+    Ok(DecodedEntries {
+        operations,
+        layout: BlockLayout { ranges, entry_offsets },
+        has_expiry_trigger,
+        checked_blocks,
+    })
 }

@@ -10,6 +10,7 @@ mod pins;
 mod start;
 
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use mergeledger_executor::{FinishedBlock, HashSeed, Inbox, Outbox, Progress, ShardLedger};
 use mergeledger_protocol::config::ShardEpoch;
@@ -153,7 +154,7 @@ impl Shard {
             source.load_block(&self.log_reader, &self.store, previous_block)?;
         let mut state = self.lock_state();
         state.staged_layout = layout;
-        Ok(state.ledger.begin_block(input))
+        Ok(state.ledger.begin_block(input, &find_parent_state))
     }
 
     /// Drops any staged block, and applies the logged effects of the next one.
@@ -213,6 +214,8 @@ impl Shard {
         let exceptions = crate::planted_bugs::inject_skipped_results(exceptions, &skipped_indices);
         let sampled_ids = take_id_sample(&decided, self.seed);
         let (block, leg_count) = (decided.block, decided.operations.get_max_leg_count());
+        let expiry_delay = (state.ledger.compute_expiry_bound())
+            .map(|bound| Duration::from_micros(bound.saturating_sub(decided.timestamp_micros)));
         self.store.append_block(decided);
         layout.ranges.iter().for_each(|range| state.frontier.consume_range(range));
         state.pins.expire_pins(&mut state.ledger, now);
@@ -226,12 +229,20 @@ impl Shard {
             resolved,
             effects,
             may_have_deferrals,
+            expiry_delay,
             digest: state.ledger.compute_digest(),
             statistics,
             account_count: state.ledger.get_account_count(),
             account_table_bytes: state.ledger.get_memory_bytes(),
         }
     }
+}
+
+// PENDING(settle): fold the records of the ID window into the state.
+fn find_parent_state(
+    settlement: &mergeledger_types::Settlement,
+) -> Result<mergeledger_types::ParentState, mergeledger_types::RefusalReason> {
+    mergeledger_types::FamilyRecords::default().find_parent_state(settlement, None)
 }
 
 impl ShardState {

@@ -88,7 +88,7 @@ impl Shard {
         let mut state = self.lock_state();
         let (ids, previous_block) = (started.list_unresolved_ids(), state.ledger.get_block());
         let stored = self.store.find_operations_in_range(&ids, previous_block..=previous_block)?;
-        state.ledger.stage_block(started, &stored);
+        state.ledger.stage_block(started, &stored, &super::find_parent_state);
         state.staged_layout = layout;
         drop(state);
         #[cfg(feature = "planted-bugs")]

@@ -1,0 +1,108 @@
+//! The deltas of holds, settlements and expiries, which take the settlement round.
+
+use mergeledger_types::{AccountId, AssetId, Hold, Leg, ParentState, SettlementAction};
+
+use super::{CombinedDemands, DeltaLink, WIDE_LINK_FLAG, combine_links};
+use crate::delta::{Delta, DemandKind, Key, Side, merge_deltas, split_leg};
+use crate::demand::{DemandClass, DemandKey};
+use crate::holds::OpenHold;
+use crate::message::Messages;
+use crate::options::ExecutionOptions;
+use crate::priority::{Rank, Tier};
+use crate::worklist::Position;
+
+/// The position and the age of a payment.
+type Payment = (Position, u8);
+
+/// Each method that adds a payment returns the index of its first link.
+#[derive(Default)]
+pub struct PlannedDeltas {
+    /// By link.
+    keys: Vec<DemandKey>,
+    links: Vec<DeltaLink>,
+    wide_links: Vec<[u128; 2]>,
+    /// Reused between payments.
+    deltas: Vec<Delta>,
+}
+
+impl PlannedDeltas {
+    pub fn add_hold(&mut self, payment: Payment, hold: &Hold) -> u32 {
+        self.add_debit(payment, (hold.from, hold.asset), DemandKind::Hold, hold.amount)
+    }
+
+    pub fn add_expiry(&mut self, position: Position, hold: &OpenHold) -> u32 {
+        self.add_debit((position, 0), (hold.from, hold.asset), DemandKind::Void, 1)
+    }
+
+    /// The first link of a hold's settlement is its payer's, and has no amount. A release has no other.
+    pub fn add_settlement(
+        &mut self,
+        payment: Payment,
+        action: &SettlementAction,
+        parent: &ParentState,
+        legs: &[Leg],
+    ) -> u32 {
+        let (first_link, source) = (self.links.len() as u32, (legs[0].from, legs[0].asset));
+        let deltas = legs.iter().copied().filter(|leg| !leg.is_release()).flat_map(split_leg);
+        match (parent.hold.is_some(), matches!(action, SettlementAction::Capture { .. })) {
+            (true, true) => {
+                self.add_debit(payment, source, DemandKind::Capture, 1);
+                self.add_netted_deltas(payment, DemandKind::Payment, deltas.skip(1));
+            }
+            (true, false) => _ = self.add_debit(payment, source, DemandKind::Void, 1),
+            (false, true) => self.add_netted_deltas(payment, DemandKind::Payment, deltas),
+            (false, false) => self.add_netted_deltas(payment, DemandKind::Refund, deltas),
+        }
+        first_link
+    }
+
+    pub fn combine_demands(self, options: ExecutionOptions) -> (CombinedDemands, Messages) {
+        combine_links((self.keys, self.links, self.wide_links), options)
+    }
+
+    fn add_debit(
+        &mut self,
+        payment: Payment,
+        (account, asset): (AccountId, AssetId),
+        kind: DemandKind,
+        amount: u64,
+    ) -> u32 {
+        self.add_link(payment, Key { account, side: Side::Debit, asset }, kind, [amount.into(); 2]);
+        self.links.len() as u32 - 1
+    }
+
+    fn add_netted_deltas(
+        &mut self,
+        payment: Payment,
+        kind: DemandKind,
+        unmerged_deltas: impl Iterator<Item = Delta>,
+    ) {
+        let mut deltas = std::mem::take(&mut self.deltas);
+        merge_deltas(unmerged_deltas, &mut deltas);
+        for &Delta { key, amount } in &deltas {
+            let opposite_key = Key { side: key.side.get_opposite(), ..key };
+            let opposite = deltas.iter().find(|delta| delta.key == opposite_key);
+            let net_amount = amount.saturating_sub(opposite.map_or(0, |delta| delta.amount));
+            self.add_link(payment, key, kind, [net_amount, amount]);
+        }
+        deltas.clear();
+        self.deltas = deltas;
+    }
+
+    fn add_link(
+        &mut self,
+        (position, age): Payment,
+        Key { account, side, asset }: Key,
+        kind: DemandKind,
+        amounts @ [net_amount, gross_amount]: [u128; 2],
+    ) {
+        let class = DemandClass::new(Rank::new(age, Tier::FIRST), asset, side).with_kind(kind);
+        let mut amount = gross_amount as u64;
+        if net_amount != gross_amount || gross_amount >= WIDE_LINK_FLAG.into() {
+            amount = WIDE_LINK_FLAG + self.wide_links.len() as u64;
+            self.wide_links.push(amounts);
+        }
+        self.keys.push(DemandKey { account, class });
+        self.links.push(DeltaLink { position, demand_index: 0, amount });
+    }
+}

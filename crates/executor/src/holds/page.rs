@@ -1,0 +1,176 @@
+//! An open hold, and its packed form in memory.
+
+use mergeledger_protocol::DecodeError;
+use mergeledger_types::{AccountId, AssetId, MAX_AMOUNT, PaymentId};
+use serde::{Deserialize, Serialize};
+
+use crate::hash::chain_word;
+
+pub const PAGE_HOLD_COUNT: usize = 256;
+
+/// Lasts until the year 2255.
+const PLACEMENT_BIT_COUNT: u32 = 53;
+const COUNT_BIT_COUNT: u32 = 10;
+const MICROS_PER_MILLI: u64 = 1000;
+
+/// The order of fields is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenHold {
+    pub id: PaymentId,
+    pub from: AccountId,
+    pub to: Option<AccountId>,
+    pub asset: AssetId,
+    /// Positive.
+    pub remainder: u64,
+    pub code: u16,
+    pub reference: u128,
+    /// The time of the hold's block.
+    pub placed_at_micros: u64,
+    pub expires_at_micros: u64,
+    /// The committed ones.
+    pub settlement_count: u16,
+}
+
+impl OpenHold {
+    /// Checks that a page can store the hold.
+    pub fn validate(&self) -> Result<(), DecodeError> {
+        let is_valid = (1..=MAX_AMOUNT).contains(&self.remainder)
+            && self.to != Some(self.from)
+            && self.pack_times().is_some();
+        is_valid
+            .then_some(())
+            .ok_or_else(|| DecodeError::InvalidValue(format!("{self:?} is out of range").into()))
+    }
+
+    /// Returns [`Row::placement`] and [`Row::lifetime_millis`], if they can express the hold.
+    fn pack_times(&self) -> Option<(u64, u32)> {
+        let is_absolute = self.expires_at_micros.is_multiple_of(MICROS_PER_MILLI);
+        let start_micros = compute_lifetime_start(self.placed_at_micros, is_absolute);
+        let lifetime_micros = self.expires_at_micros.checked_sub(start_micros)?;
+        let fields = u64::from(self.settlement_count) << 1 | u64::from(is_absolute);
+        let is_exact = lifetime_micros.is_multiple_of(MICROS_PER_MILLI)
+            && self.placed_at_micros >> PLACEMENT_BIT_COUNT == 0
+            && self.settlement_count >> COUNT_BIT_COUNT == 0;
+        let lifetime_millis = u32::try_from(lifetime_micros / MICROS_PER_MILLI).ok()?;
+        is_exact.then_some((fields << PLACEMENT_BIT_COUNT | self.placed_at_micros, lifetime_millis))
+    }
+
+    pub fn compute_hash(&self) -> u64 {
+        let words = [
+            self.id.0 as u64,
+            (self.id.0 >> 64) as u64,
+            self.from.0,
+            self.remainder,
+            self.placed_at_micros,
+            self.expires_at_micros,
+            u64::from(self.asset.0) << 32
+                | u64::from(self.code) << 16
+                | u64::from(self.settlement_count),
+        ];
+        words.into_iter().chain(self.get_optional_words()).fold(1, chain_word)
+    }
+
+    /// Each is 0 for a hold without a payee or a reference.
+    fn get_optional_words(&self) -> [u64; 3] {
+        let payee_word = self.to.map_or(0, |to| to.0 ^ self.from.0);
+        [payee_word, self.reference as u64, (self.reference >> 64) as u64]
+    }
+}
+
+/// An expiry is a whole millisecond, or a whole number of them after the placement.
+fn compute_lifetime_start(placed_at_micros: u64, is_absolute: bool) -> u64 {
+    placed_at_micros - if is_absolute { placed_at_micros % MICROS_PER_MILLI } else { 0 }
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed)]
+struct Row {
+    id: u128,
+    from: u64,
+    remainder: u64,
+    asset: u32,
+    code: u16,
+    /// From the low end: the time of the placement, whether the expiry is a whole millisecond, and
+    /// the settlement count.
+    placement: u64,
+    lifetime_millis: u32,
+}
+
+const _: () = assert!(size_of::<Row>() == 50);
+
+impl Row {
+    /// Returns the time of the placement, the expiry and the settlement count.
+    #[inline]
+    fn unpack_times(&self) -> (u64, u64, u16) {
+        let placed_at_micros = self.placement % (1 << PLACEMENT_BIT_COUNT);
+        let fields = (self.placement >> PLACEMENT_BIT_COUNT) as u16;
+        let expires_at_micros = compute_lifetime_start(placed_at_micros, fields & 1 != 0)
+            + u64::from(self.lifetime_millis) * MICROS_PER_MILLI;
+        (placed_at_micros, expires_at_micros, fields >> 1)
+    }
+}
+
+pub struct Page {
+    rows: Box<[Row; PAGE_HOLD_COUNT]>,
+    /// Each is absent until a hold needs it; see [`OpenHold::get_optional_words`].
+    optional_columns: [Option<Box<[u64; PAGE_HOLD_COUNT]>>; 3],
+}
+
+impl Page {
+    pub fn new() -> Self {
+        Self { rows: Box::new([Row::default(); _]), optional_columns: Default::default() }
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        let columns = self.optional_columns.iter().flatten();
+        size_of_val(&*self.rows) + columns.map(|column| size_of_val(&**column)).sum::<usize>()
+    }
+
+    #[inline]
+    pub fn get_id(&self, row: usize) -> PaymentId {
+        PaymentId(self.rows[row].id)
+    }
+
+    #[inline]
+    pub fn get_expiry(&self, row: usize) -> u64 {
+        self.rows[row].unpack_times().1
+    }
+
+    pub fn get_hold(&self, row: usize) -> OpenHold {
+        let Row { id, from, remainder, asset, code, .. } = self.rows[row];
+        let (placed_at_micros, expires_at_micros, settlement_count) = self.rows[row].unpack_times();
+        let [payee_word, low_word, high_word] =
+            self.optional_columns.each_ref().map(|column| column.as_ref().map_or(0, |it| it[row]));
+        OpenHold {
+            id: PaymentId(id),
+            from: AccountId(from),
+            to: (payee_word != 0).then_some(AccountId(payee_word ^ from)),
+            asset: AssetId(asset),
+            remainder,
+            code,
+            reference: u128::from(high_word) << 64 | u128::from(low_word),
+            placed_at_micros,
+            expires_at_micros,
+            settlement_count,
+        }
+    }
+
+    pub fn set_hold(&mut self, row: usize, hold: &OpenHold) {
+        let (placement, lifetime_millis) =
+            hold.pack_times().unwrap_or_else(|| panic!("{hold:?} is out of range"));
+        self.rows[row] = Row {
+            id: hold.id.0,
+            from: hold.from.0,
+            remainder: hold.remainder,
+            asset: hold.asset.0,
+            code: hold.code,
+            placement,
+            lifetime_millis,
+        };
+        for (column, word) in self.optional_columns.iter_mut().zip(hold.get_optional_words()) {
+            if word != 0 || column.is_some() {
+                column.get_or_insert_with(|| Box::new([0; _]))[row] = word;
+            }
+        }
+    }
+}

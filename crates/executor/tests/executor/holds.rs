@@ -1,0 +1,242 @@
+//! Holds, captures, voids, refunds and expiries.
+
+use mergeledger_executor::ShardLedger;
+use mergeledger_protocol::client::OperationResult::{self, CommittedAmount, Deferred};
+use mergeledger_types::{RefusalReason::*, *};
+
+use crate::operations::*;
+use crate::row::Row;
+
+const HOLD: PaymentId = PaymentId(1);
+
+fn build_hold(amount: u64, seconds: u32) -> Body {
+    Body::Hold(Hold::new(AccountId(0), amount, ASSET, Expiry::AfterSeconds(seconds)))
+}
+
+fn build_settlement(key: u128, action: SettlementAction) -> Operation {
+    Settlement::new(HOLD, PaymentId(key), action).into_operation()
+}
+
+fn build_capture(key: u128, to: u64, amount: Option<u64>) -> Operation {
+    build_settlement(key, SettlementAction::create_capture(AccountId(to), amount))
+}
+
+fn build_refusal(reason: RefusalReason, account: Option<u64>) -> Option<OperationResult> {
+    Some(OperationResult::Refused(Refusal { reason, account: account.map(AccountId) }))
+}
+
+/// Account 0 has 2,000 units and the payment `HOLD`. Accounts 1 and 2 are empty.
+fn create_row(body: Body) -> Row {
+    let mut row = Row::with_balances(8, &[2000, 0, 0]);
+    assert_eq!(row.execute_block(&[Operation { id: HOLD, body }]).results, [None]);
+    row
+}
+
+/// Returns the balance and the held amount.
+fn get_funds(row: &Row, account: u64) -> (i64, u64) {
+    row.assert_audit_passes(row.get_block());
+    let account = row.scan_accounts(row.get_block())[&AccountId(account)];
+    (account.balance, account.held)
+}
+
+fn count_open_holds(row: &Row) -> u64 {
+    row.ledgers.iter().map(ShardLedger::get_open_hold_count).sum()
+}
+
+#[test]
+fn race_of_holds_and_their_voids_is_exact_without_fan_in() {
+    let mut row = Row::with_balances(16, &[30_000]);
+    row.commit_bodies([build_update(0, |patch| {
+        patch.periods.debit_cap_per_day = Some(Some(40_000))
+    })]);
+    let holds = Vec::from_iter((0..50_000).map(|_| row.assign_id(build_hold(1, 60), u16::MAX)));
+    let void =
+        |hold: &Operation| Settlement::new(hold.id, HOLD, SettlementAction::Void).into_operation();
+    let voids = Vec::from_iter(holds.iter().map(void));
+    for (operations, commit, held_amount) in
+        [(holds, None, 30_000), (voids, Some(CommittedAmount(1)), 0)]
+    {
+        let report = row.execute_block(&operations);
+        assert_eq!(report.results.iter().filter(|&&result| result == commit).count(), 30_000);
+        assert_eq!(
+            (get_funds(&row, 0), count_open_holds(&row)),
+            ((30_000, held_amount), held_amount)
+        );
+        assert_eq!(
+            row.scan_accounts(row.get_block())[&AccountId(0)].period_usage.debited_this_day,
+            held_amount
+        );
+        let entry_counts = report.finished.iter().map(|it| it.statistics.max_account_entry_count);
+        assert!(entry_counts.max().unwrap() <= 16 * 5);
+    }
+}
+
+#[test]
+fn race_of_captures_commits_the_remainder_in_one_block() {
+    let mut row = create_row(build_hold(600, 60));
+    let report =
+        row.execute_block(&Vec::from_iter((0..1000).map(|key| build_capture(key, 1, Some(1)))));
+    assert_eq!(report.results[..600], [Some(CommittedAmount(1)); 600]);
+    assert_eq!(report.results[600..], [build_refusal(ExceedsPayment, None); 400]);
+    assert_eq!([get_funds(&row, 0), get_funds(&row, 1)], [(1400, 0), (600, 0)]);
+    assert_eq!(row.history.keys().filter(|id| id.is_settlement()).count(), 600);
+}
+
+#[test]
+fn only_the_whole_remainder_can_follow_1000_captures() {
+    let mut row = create_row(build_hold(1500, 60));
+    let report =
+        row.execute_block(&Vec::from_iter((0..1001).map(|key| build_capture(key, 1, Some(1)))));
+    assert_eq!(
+        report.results[999..],
+        [Some(CommittedAmount(1)), build_refusal(TooManySettlements, None)]
+    );
+    assert_eq!(
+        row.execute_block(&[build_capture(1000, 1, None)]).results,
+        [Some(CommittedAmount(500))]
+    );
+}
+
+#[test]
+fn void_releases_what_the_earlier_captures_of_its_block_leave() {
+    let mut row = create_row(build_hold(600, 60));
+    row.commit_bodies([build_update(2, |patch| patch.credits_frozen = Some(true))]);
+    let void = build_settlement(3, SettlementAction::Void);
+    let operations = [
+        build_capture(1, 1, Some(100)),
+        build_capture(2, 2, Some(200)),
+        void,
+        build_capture(4, 1, Some(1)),
+    ];
+    let expected = [
+        Some(CommittedAmount(100)),
+        build_refusal(AccountFrozen, Some(2)),
+        Some(CommittedAmount(500)),
+        build_refusal(ExceedsPayment, None),
+    ];
+    assert_eq!(row.execute_block(&operations).results, expected);
+    assert_eq!((get_funds(&row, 0), count_open_holds(&row)), ((1900, 0), 0));
+}
+
+#[test]
+fn capture_behind_a_refused_one_commits_in_the_next_block_with_its_actor() {
+    let mut row = create_row(build_hold(600, 60));
+    row.actor = ActorId(7);
+    let operations =
+        [build_capture(1, 9, None), build_capture(2, 9, None), build_capture(3, 1, None)];
+    let refusal = build_refusal(AccountNotFound, Some(9));
+    assert_eq!(row.execute_block(&operations).results, [refusal, refusal, Some(Deferred)]);
+    row.execute_block(&[]);
+    let StoredOperation { outcome, actor, .. } = row.history[&operations[2].id];
+    assert_eq!(
+        (outcome.get_amount(), actor, get_funds(&row, 1)),
+        (Some(600), ActorId(7), (600, 0))
+    );
+}
+
+#[test]
+fn capture_ignores_the_payers_caps_but_not_its_freeze_and_a_void_ignores_both() {
+    let mut row = create_row(build_hold(2000, 60));
+    row.commit_bodies([build_update(0, |patch| {
+        (patch.debit_cap_per_block, patch.periods.debit_cap_per_day) =
+            (Some(Some(0)), Some(Some(0)));
+    })]);
+    assert_eq!(
+        row.execute_block(&[build_capture(1, 1, Some(5))]).results,
+        [Some(CommittedAmount(5))]
+    );
+    row.commit_bodies([build_update(0, |patch| patch.debits_frozen = Some(true))]);
+    let results = row
+        .execute_block(&[build_capture(2, 1, Some(5)), build_settlement(3, SettlementAction::Void)])
+        .results;
+    assert_eq!(results, [build_refusal(AccountFrozen, Some(0)), Some(CommittedAmount(1995))]);
+}
+
+#[test]
+fn extra_legs_spend_the_captured_amount_but_no_held_funds() {
+    let mut row = create_row(build_hold(2000, 60));
+    for (key, from, expected) in
+        [(1, 0, build_refusal(InsufficientFunds, Some(0))), (2, 1, Some(CommittedAmount(100)))]
+    {
+        let action = SettlementAction::Capture {
+            portion: LegPortion { leg_index: None, amount: Some(100) },
+            to: Some(AccountId(1)),
+            release_remainder: true,
+            extra_legs: [Leg { from: AccountId(from), to: AccountId(2), amount: 11, asset: ASSET }]
+                .into(),
+        };
+        assert_eq!(row.execute_block(&[build_settlement(key, action)]).results, [expected]);
+    }
+    assert_eq!([0, 1, 2].map(|account| get_funds(&row, account)), [(1900, 0), (89, 0), (11, 0)]);
+}
+
+#[test]
+fn concurrent_refunds_return_at_most_the_payment_and_use_no_daily_cap() {
+    let mut row = create_row(build_payment(0, 1, 100));
+    row.commit_bodies([
+        build_payment(0, 1, 1000),
+        build_update(0, |patch| patch.periods.credit_cap_per_day = Some(Some(0))),
+    ]);
+    let refunds = Vec::from_iter(
+        (0..5).map(|key| build_settlement(key, SettlementAction::create_refund(Some(30)))),
+    );
+    let (commit, refusal) = (Some(CommittedAmount(30)), build_refusal(ExceedsPayment, None));
+    assert_eq!(row.execute_block(&refunds).results, [commit, commit, commit, refusal, refusal]);
+    let results =
+        row.execute_block(&[build_settlement(4, SettlementAction::create_refund(None))]).results;
+    assert_eq!((results, get_funds(&row, 1)), (vec![Some(CommittedAmount(10))], (1000, 0)));
+}
+
+#[test]
+fn hold_expires_once_and_exactly_at_its_time() {
+    let mut row = create_row(build_hold(600, 1));
+    let expiry_micros = row.clock.get_time(row.get_block()) + 1_000_000;
+    (row.has_expiry_trigger, row.clock.interval_micros) = (true, 0);
+    for (key, time, expected, held_amount) in [
+        (1, expiry_micros - 1, Some(CommittedAmount(1)), 599),
+        (2, expiry_micros, build_refusal(HoldExpired, None), 0),
+        (2, expiry_micros + 1, build_refusal(HoldExpired, None), 0),
+    ] {
+        row.clock.origin_micros = time;
+        assert_eq!(row.execute_block(&[build_capture(key, 1, Some(1))]).results, [expected]);
+        assert_eq!(get_funds(&row, 0), (1999, held_amount));
+        let bound = row.ledgers.iter_mut().filter_map(ShardLedger::compute_expiry_bound).min();
+        assert_eq!(bound, (held_amount > 0).then_some(expiry_micros));
+    }
+    assert_eq!(row.history[&HOLD.derive_expiry_id()].outcome.get_amount(), Some(599));
+}
+
+#[test]
+fn mass_expiry_takes_bounded_work_per_block() {
+    let mut row = Row::with_balances(64, &[5000]);
+    let holds = Vec::from_iter((0..5000).map(|_| row.assign_id(build_hold(1, 1), 1)));
+    row.execute_block(&holds);
+    (row.has_expiry_trigger, row.clock.origin_micros) = (true, 1_000_000);
+    for expected_amount in [2952, 904, 0] {
+        row.execute_block(&[]);
+        assert_eq!(get_funds(&row, 0), (5000, expected_amount));
+    }
+}
+
+#[test]
+fn limit_on_open_holds_counts_only_commits() {
+    let mut row = Row::with_balances(1, &[10]);
+    row.max_open_hold_count = 2;
+    let results = row.execute_bodies([11, 1, 2, 3].map(|amount| build_hold(amount, 60))).results;
+    assert_eq!(
+        results,
+        [build_refusal(InsufficientFunds, Some(0)), None, Some(Deferred), Some(Deferred)]
+    );
+    assert_eq!(
+        row.execute_bodies([build_hold(4, 60)]).results,
+        [build_refusal(TooManyHolds, None)]
+    );
+    assert_eq!((get_funds(&row, 0), count_open_holds(&row)), ((10, 3), 2));
+}
+
+#[test]
+fn block_without_holds_or_settlements_has_no_settlement_round() {
+    let mut row = create_row(build_hold(600, 60));
+    assert_eq!(row.execute_bodies([build_payment(0, 1, 1)]).outboxes.len(), 3);
+    assert_eq!(row.execute_block(&[build_capture(1, 1, None)]).outboxes.len(), 4);
+}
