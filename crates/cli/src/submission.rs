@@ -4,8 +4,8 @@ use std::io::{self, Write};
 
 use anyhow::bail;
 use mergeledger_client::{Client, SubmitResult, generate_payment_id};
-use mergeledger_schema::OperationId;
 use mergeledger_schema::response::ResultResponse;
+use mergeledger_schema::{Decimal, OperationId};
 use mergeledger_types::{Body, Operation, Outcome, RefusalReason};
 
 use crate::exit::{CommandResult, ExitStatus};
@@ -80,15 +80,22 @@ pub fn print_submission_result(options: &GlobalOptions, value: &impl serde::Seri
     }
 }
 
-pub fn format_outcome(outcome: &Outcome) -> String {
-    match outcome {
-        Outcome::Committed { block, amount: None } => format!("committed in block {block}"),
-        Outcome::Committed { block, amount: Some(amount) } => {
-            format!("committed in block {block} with {amount} minor units")
-        }
-        Outcome::Refused { block, refusal } => {
-            let account = refusal.account.map(|account| format!(" at account {account}"));
-            format!("refused in block {block}: {}{}", refusal.reason, account.unwrap_or_default())
-        }
+fn format_outcome(outcome: &Outcome) -> String {
+    let ResultResponse { reason, account, amount, .. } =
+        ResultResponse::from_outcome(None, outcome);
+    let amount = amount.map(|amount| format!(" with {amount} minor units"));
+    format_response_outcome(outcome.get_block().0, reason, account) + &amount.unwrap_or_default()
+}
+
+/// `reason` is `None` for a commit.
+pub fn format_response_outcome(
+    block: u64,
+    reason: Option<&str>,
+    account: Option<Decimal<u64>>,
+) -> String {
+    let account = account.map(|account| format!(" at account {account}")).unwrap_or_default();
+    match reason {
+        None => format!("committed in block {block}"),
+        Some(reason) => format!("refused in block {block}: {reason}{account}"),
     }
 }

@@ -21,6 +21,8 @@ pub enum ClientError {
     ShardUnavailable(ShardId),
     #[error("the cluster did not answer before the timeout")]
     Timeout,
+    #[error("the settlement's parent had no outcome, but an earlier attempt may still find one")]
+    ParentNotFoundAfterRetry,
     #[error("the client is closed")]
     Closed,
     #[error(transparent)]

@@ -31,12 +31,12 @@ mod feed_page;
 mod history_audit;
 mod id_audit;
 pub mod index;
+mod legacy_settlements;
 mod options;
 mod pin;
 mod profile;
 mod results;
 mod scan;
-mod settlement;
 
 pub use audit::AuditReport;
 pub use client::{Client, ResultStream};
@@ -55,19 +55,17 @@ pub use mergeledger_protocol::status::{
 pub use mergeledger_protocol::trace::{BlockTrace, RoundTrace};
 pub use mergeledger_transport::Credentials;
 pub use mergeledger_types::{
-    Account, AccountId, AccountOpening, AssetId, BlockNumber, Body, DecidedBlock, InvalidOperation,
-    Leg, Limits, LimitsPatch, Lineage, NodeId, Operation, OperationTable, Outcome, PaymentId,
-    PeriodLimits, PeriodLimitsPatch, PeriodUsage, Refusal, RefusalReason, Role, ShardId,
-    StoredOperation, SupplyChange,
+    Account, AccountId, AccountOpening, AssetId, BlockNumber, Body, DecidedBlock, Expiry, Hold,
+    HoldState, HoldStatus, InvalidOperation, Leg, LegPortion, Limits, LimitsPatch, Lineage,
+    MAX_SETTLEMENT_COUNT, NodeId, Operation, OperationTable, Outcome, ParentLeg, ParentState,
+    PaymentId, PaymentSettlements, PeriodLimits, PeriodLimitsPatch, PeriodUsage, Refusal,
+    RefusalReason, Role, Settlement, SettlementAction, ShardId, StoredOperation, SupplyChange,
+    Sweep,
 };
 pub use options::{ClientOptions, Consistency};
 pub use profile::Profile;
 pub use results::{AccountAtBlock, AccountsAtBlock, BatchResult, SubmitResult};
 pub use scan::AccountScan;
-pub use settlement::{
-    LegPortion, MAX_SETTLEMENT_COUNT, PaymentLeg, Settlement, SettlementError, SettlementRequest,
-    SettlementState, find_settled_payment,
-};
 use uuid::{ContextV7, Timestamp, Uuid};
 
 pub use crate::core::ClientStatistics;

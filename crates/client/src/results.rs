@@ -1,6 +1,8 @@
 //! What submissions and reads return.
 
-use mergeledger_types::{Account, BlockNumber, InvalidOperation, Outcome, Role};
+use std::collections::BTreeMap;
+
+use mergeledger_types::{Account, BlockNumber, InvalidOperation, Outcome, PaymentId, Role};
 
 use crate::ClientError;
 
@@ -9,6 +11,8 @@ pub enum SubmitResult {
     /// Final. `is_replay` means that another submission of the ID is known to have decided it, and
     /// never that the client resent this one. It can be false for a repeat that was resent, or that
     /// arrived while the ID was deferred.
+    ///
+    /// A settlement's refusal is not stored if its reason [leaves the ID unused](crate::RefusalReason::leaves_id_unused).
     Decided { outcome: Outcome, is_replay: bool },
     /// Not sent; nothing is stored.
     Invalid(InvalidOperation),
@@ -33,6 +37,7 @@ impl SubmitResult {
 pub struct BatchResult {
     pub(crate) results: Vec<SubmitResult>,
     pub(crate) unknown_cause: Option<ClientError>,
+    pub(crate) legacy_ids: BTreeMap<u32, PaymentId>,
 }
 
 impl BatchResult {
@@ -52,6 +57,12 @@ impl BatchResult {
     /// an earlier attempt may still commit.
     pub fn get_unknown_cause(&self) -> Option<&ClientError> {
         self.unknown_cause.as_ref()
+    }
+
+    /// Returns the stored ID of operation `index`, if that repeats a settlement of release 0.3.0 or
+    /// 0.4.0. Any other operation is stored under its own ID.
+    pub fn find_legacy_id(&self, index: usize) -> Option<PaymentId> {
+        self.legacy_ids.get(&(index as u32)).copied()
     }
 
     pub fn iter_results(&self) -> impl ExactSizeIterator<Item = SubmitResult> + '_ {

@@ -2,11 +2,10 @@
 
 use axum::extract::Extension;
 use axum::response::Response;
-use mergeledger_client::SubmitResult;
 use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{Envelope, ValidTransfer};
 use mergeledger_schema::response::ResultResponse;
-use mergeledger_types::{Operation, OperationTable, Role};
+use mergeledger_types::{Operation, OperationTable, PaymentId, Role};
 use utoipa::ToSchema;
 
 use crate::authentication::require_role;
@@ -15,6 +14,7 @@ use crate::body::RequestText;
 use crate::body_budget::MemoryPermit;
 use crate::limits::{BODY_TIMEOUT, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES};
 use crate::openapi::WriteProblems;
+use crate::pacer::PacedResults;
 use crate::page_budget::create_json_response;
 use crate::tasks::{DisconnectSignal, join_task};
 use crate::{problem::Problem, token_cache::Caller};
@@ -27,6 +27,8 @@ const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
 const OPERATION_BYTES: usize = 512;
 /// The same for each leg after an operation's first.
 const EXTRA_LEG_BYTES: usize = 64;
+/// What a settlement adds, with its longer body and result.
+const SETTLEMENT_BYTES: usize = 512;
 
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it describes the JSON that `format_results` writes")]
@@ -75,9 +77,13 @@ async fn run_conversion<T: Send + 'static>(
 
 /// One position of the request.
 enum Entry {
-    /// These positions have the batch's results, in order.
+    /// These positions and the settlements have the batch's results, in order.
     Submitted {
         id: String,
+    },
+    Settlement {
+        key: String,
+        id: PaymentId,
     },
     Invalid {
         result_json: Box<[u8]>,
@@ -113,20 +119,23 @@ fn parse_operations(
     let mut entries = Vec::with_capacity(request.operations.len());
     for (index, json) in request.operations.iter().enumerate() {
         entries.push(match parse_operation(json.get()) {
-            Ok((id, operation)) => {
+            Ok((entry, operation)) => {
                 let required_role = operation.get_required_role();
                 if role < required_role {
                     require_role(role, required_role, &format!("operations[{index}]"))?;
+                }
+                if let Entry::Settlement { .. } = entry {
+                    memory.reserve_bytes(SETTLEMENT_BYTES)?;
                 }
                 let leg_count = operations.get_max_leg_count();
                 operations.push_operation(operation);
                 let extra_leg_count = operations.get_max_leg_count() - leg_count - 1;
                 memory.reserve_bytes(extra_leg_count * EXTRA_LEG_BYTES)?;
-                Entry::Submitted { id }
+                entry
             }
-            Err((id, error)) => {
+            Err(result) => {
                 let mut result_json = Vec::new();
-                write_result(&mut result_json, &ResultResponse::from_error(id, error));
+                write_result(&mut result_json, &result);
                 memory.reserve_bytes(result_json.len())?;
                 Entry::Invalid { result_json: result_json.as_slice().into() }
             }
@@ -135,40 +144,51 @@ fn parse_operations(
     Ok((operations, entries))
 }
 
-/// Also returns the caller's ID string, which an invalid operation may have too.
-fn parse_operation(json: &str) -> Result<(String, Operation), (Option<String>, FieldError)> {
+/// The result of an invalid operation also has the caller's ID or key, if there is one.
+fn parse_operation(json: &str) -> Result<(Entry, Operation), Box<ResultResponse>> {
     // A parser's lists and error messages take a multiple of its input.
     if json.len() > MAX_SINGLE_BODY_BYTES {
         let message = format!(
             "expected an operation of at most {MAX_SINGLE_BODY_BYTES} bytes, got {}",
             json.len()
         );
-        return Err((None, FieldError::new(".", message)));
+        return Err(ResultResponse::from_error(None, FieldError::new(".", message)).into());
     }
     if let Ok(ValidTransfer { id_text, operation }) = serde_json::from_str(json) {
-        return Ok((id_text.to_owned(), operation));
+        return Ok((Entry::Submitted { id: id_text.to_owned() }, operation));
     }
-    let envelope = Envelope::parse_json(json).map_err(|error| (None, error))?;
-    let operation =
-        envelope.parse_id().and_then(|id| Ok(Operation { id, body: envelope.parse_body(None)? }));
-    let id = envelope.id.map(String::from);
-    match operation {
-        Ok(operation) => Ok((id.expect("a valid operation has an ID"), operation)),
-        Err(error) => Err((id, error)),
+    let envelope =
+        Envelope::parse_json(json).map_err(|error| ResultResponse::from_error(None, error))?;
+    let operation = envelope.parse_operation();
+    match (operation, envelope.id.map(String::from), envelope.key.map(String::from)) {
+        (Ok(operation), Some(id), _) => Ok((Entry::Submitted { id }, operation)),
+        (Ok(operation), None, key) => {
+            let key = key.expect("a valid operation has an ID or a key");
+            Ok((Entry::Settlement { key, id: operation.id }, operation))
+        }
+        (Err(error), id, key) => {
+            Err(ResultResponse { key, ..ResultResponse::from_error(id, error) }.into())
+        }
     }
 }
 
 /// Frees each entry as it writes the result, so the two together stay within the batch's permit.
-fn format_results(entries: Vec<Entry>, results: Vec<SubmitResult>) -> Box<[u8]> {
-    let (mut json, mut results) = (br#"{"results":["#.to_vec(), results.iter());
+fn format_results(entries: Vec<Entry>, results: PacedResults) -> Box<[u8]> {
+    let PacedResults { results, legacy_ids } = results;
+    let (mut json, mut results) = (br#"{"results":["#.to_vec(), results.iter().enumerate());
     for (index, entry) in entries.into_iter().enumerate() {
         if index > 0 {
             json.push(b',');
         }
         match entry {
             Entry::Submitted { id } => {
-                let result = results.next().expect("each operation has a result");
+                let (_, result) = results.next().expect("each operation has a result");
                 write_result(&mut json, &ResultResponse::new(Some(id), result));
+            }
+            Entry::Settlement { key, id } => {
+                let (index, result) = results.next().expect("each operation has a result");
+                let id = legacy_ids.get(&index).copied().unwrap_or(id);
+                write_result(&mut json, &ResultResponse::from_settlement(key, id, result));
             }
             Entry::Invalid { result_json } => json.extend_from_slice(&result_json),
         }
@@ -207,7 +227,7 @@ mod tests {
     /// Each valid operation gets the status `unknown`.
     fn create_results(json: &str) -> Vec<Value> {
         let (operations, entries) = parse_batch(json, Role::Admin).unwrap();
-        let reply = format_results(entries, vec![SubmitResult::Unknown; operations.len()]);
+        let reply = format_results(entries, PacedResults::new(operations.len()));
         serde_json::from_slice::<Value>(&reply).unwrap()["results"].as_array().unwrap().clone()
     }
 

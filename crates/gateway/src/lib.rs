@@ -113,6 +113,7 @@ fn create_routes() -> OpenApiRouter<SharedGateway> {
         .routes(routes!(payments::cancel_payment))
         .routes(routes!(settlements::refund_payment))
         .routes(routes!(settlements::capture_payment))
+        .routes(routes!(settlements::void_hold))
         .routes(routes!(settlements::list_settlements))
         .routes(routes!(feed::read_feed))
         .routes(routes!(accounts::create_account, accounts::list_accounts))

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use mergeledger_schema::request::integer_schema::{
-    InitialCeilingInput, InitialFloorInput, SweepAmountInput, U16Input, U64Input, U128Input,
-    create_range_pattern,
+    HoldSecondsInput, InitialCeilingInput, InitialFloorInput, SweepAmountInput, U16Input, U64Input,
+    U128Input, create_range_pattern,
 };
 use mergeledger_schema::request::{
     AccountLookupRequest, AccountPatch, AccountSettings, AccountTarget, BurnRequest,
-    CaptureRequest, LegRequest, MintRequest, PaymentLookupRequest, RefundLegRequest, RefundRequest,
-    SweepRequest, TransferRequest,
+    CaptureRequest, HoldRequest, LegRequest, MintRequest, PaymentLookupRequest, RefundLegRequest,
+    RefundRequest, SweepRequest, TransferRequest, VoidRequest,
 };
 use mergeledger_schema::{MAX_ID_BYTES, OperationType};
 use utoipa::openapi::schema::{
@@ -20,6 +20,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder};
 use utoipa::{IntoResponses, Modify, OpenApi, PartialSchema, ToSchema};
 
+use crate::payments::PAYMENT_TYPES;
 use crate::problem::{PROBLEM_MEDIA_TYPE, ProblemResponse};
 
 #[derive(OpenApi)]
@@ -32,7 +33,7 @@ use crate::problem::{PROBLEM_MEDIA_TYPE, ProblemResponse};
     ),
     components(schemas(
         AccountPatch, InitialCeilingInput, InitialFloorInput, LegRequest, ProblemResponse, U16Input,
-        SweepAmountInput, U128Input
+        HoldSecondsInput, SweepAmountInput, U128Input
     )),
     security(("token" = [])),
     modifiers(&BearerScheme)
@@ -60,6 +61,7 @@ pub(crate) fn exclude_unknown_fields(document: &mut serde_json::Value) {
         LegRequest::name(),
         RefundLegRequest::name(),
         RefundRequest::name(),
+        VoidRequest::name(),
     ] {
         document["components"]["schemas"][&*name]["additionalProperties"] = false.into();
     }
@@ -152,7 +154,10 @@ impl IntoResponses for SettlementListProblems {
     fn responses() -> Responses {
         describe_problems(&[
             (404, "The payment has no outcome yet"),
-            (422, "It is not a committed transfer, or `min_block` is far ahead of the ledger"),
+            (
+                422,
+                "It is not a committed hold or transfer, or `min_block` is far ahead of the ledger",
+            ),
         ])
     }
 }
@@ -205,7 +210,7 @@ fn merge_fields(title: &str, parts: impl IntoIterator<Item = Object>) -> Object 
     merged
 }
 
-/// Returns the name and the fields, other than `id` and `type`, of each form of an operation.
+/// Returns the name and the fields, other than those of its envelope, of each form of an operation.
 fn list_forms(operation_type: OperationType) -> Vec<(&'static str, Vec<Object>)> {
     let target = get_fields::<AccountTarget>();
     match operation_type {
@@ -219,6 +224,23 @@ fn list_forms(operation_type: OperationType) -> Vec<(&'static str, Vec<Object>)>
         OperationType::Mint => vec![("Mint", vec![get_fields::<MintRequest>()])],
         OperationType::Burn => vec![("Burn", vec![get_fields::<BurnRequest>()])],
         OperationType::Sweep => vec![("Sweep", vec![get_fields::<SweepRequest>()])],
+        OperationType::Hold => {
+            let forms = [
+                ("Hold", "expires_in_seconds", "expires_at"),
+                ("HoldUntil", "expires_at", "expires_in_seconds"),
+            ];
+            let create_form = |(name, required, excluded): (_, &str, &str)| {
+                let mut fields = get_fields::<HoldRequest>();
+                fields.properties.remove(excluded);
+                fields.required.push(required.to_owned());
+                (name, vec![fields])
+            };
+            forms.map(create_form).into()
+        }
+        OperationType::Capture => vec![("Capture", vec![get_fields::<CaptureRequest>()])],
+        OperationType::Refund => vec![("Refund", vec![get_fields::<RefundRequest>()])],
+        OperationType::Void => vec![("Void", vec![get_fields::<VoidRequest>()])],
+        OperationType::Expiry => vec![],
         OperationType::CreateAccount => {
             vec![("CreateAccount", vec![target, get_fields::<AccountSettings>()])]
         }
@@ -237,9 +259,16 @@ fn describe_operations(
     let create_string = || ObjectBuilder::new().schema_type(Type::String);
     let mut variants = OneOfBuilder::new();
     for &operation_type in operation_types {
-        let envelope = ObjectBuilder::new()
-            .property("id", create_string().min_length(Some(1)).max_length(Some(MAX_ID_BYTES)))
-            .property("type", create_string().enum_values(Some([operation_type.as_str()])));
+        let create_id = || create_string().min_length(Some(1)).max_length(Some(MAX_ID_BYTES));
+        let envelope = match operation_type.get_parent_field() {
+            None => ObjectBuilder::new().property("id", create_id()),
+            Some(parent) => ObjectBuilder::new()
+                .property("key", create_id())
+                .property(parent, create_id())
+                .required(parent),
+        };
+        let envelope =
+            envelope.property("type", create_string().enum_values(Some([operation_type.as_str()])));
         let required_fields = list_required_fields(operation_type).iter().copied();
         let envelope = required_fields.fold(envelope, ObjectBuilder::required).build();
         for (name, mut parts) in list_forms(operation_type) {
@@ -257,8 +286,26 @@ impl ToSchema for OperationRequest {}
 impl PartialSchema for OperationRequest {
     fn schema() -> RefOr<Schema> {
         use OperationType::*;
-        let operation_types = [Transfer, Mint, Burn, Sweep, CreateAccount, UpdateAccount, Cancel];
-        describe_operations("Operation", &operation_types, |_| &["id", "type"])
+        let operation_types = [
+            Transfer,
+            Mint,
+            Burn,
+            Sweep,
+            Hold,
+            Capture,
+            Void,
+            Refund,
+            CreateAccount,
+            UpdateAccount,
+            Cancel,
+        ];
+        describe_operations("Operation", &operation_types, |operation_type| {
+            if operation_type.get_parent_field().is_some() {
+                &["key", "type"]
+            } else {
+                &["id", "type"]
+            }
+        })
     }
 }
 
@@ -268,9 +315,8 @@ impl ToSchema for PaymentRequest {}
 
 impl PartialSchema for PaymentRequest {
     fn schema() -> RefOr<Schema> {
-        use OperationType::*;
-        describe_operations("Payment", &[Transfer, Mint, Burn, Sweep], |operation_type| {
-            if operation_type == Transfer { &[] } else { &["type"] }
+        describe_operations("Payment", &PAYMENT_TYPES, |operation_type| {
+            if operation_type == OperationType::Transfer { &[] } else { &["type"] }
         })
     }
 }

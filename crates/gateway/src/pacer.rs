@@ -3,12 +3,13 @@
 //! One such batch can be several blocks' work for a small cluster. Admission regulates a steady
 //! load, but grants a burst after idle blocks, which then delays every caller. See `journal/gateway.md`.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use mergeledger_client::{Client, SubmitResult};
-use mergeledger_types::OperationTable;
+use mergeledger_types::{OperationTable, PaymentId};
 use tokio::time::{Instant, sleep_until};
 
 use crate::alternating_lock::AlternatingLock;
@@ -26,6 +27,19 @@ pub(crate) struct BatchPacer {
     slice_lock: AlternatingLock,
     /// Batches of several slices run one at a time, so that they do not all finish last.
     large_batch_lock: AlternatingLock,
+}
+
+pub(crate) struct PacedResults {
+    pub results: Vec<SubmitResult>,
+    /// By index. See [`mergeledger_client::BatchResult::find_legacy_id`].
+    pub legacy_ids: BTreeMap<usize, PaymentId>,
+}
+
+impl PacedResults {
+    /// Every result is `Unknown`.
+    pub fn new(operation_count: usize) -> Self {
+        Self { results: vec![SubmitResult::Unknown; operation_count], legacy_ids: BTreeMap::new() }
+    }
 }
 
 impl BatchPacer {
@@ -46,8 +60,8 @@ impl BatchPacer {
         client: &Client,
         operations: OperationTable,
         cancellation: impl Future<Output = ()>,
-    ) -> Vec<SubmitResult> {
-        let mut results = vec![SubmitResult::Unknown; operations.len()];
+    ) -> PacedResults {
+        let mut results = PacedResults::new(operations.len());
         let mut streams = Vec::new();
         let config = client.get_cached_config();
         let rate = self.compute_leg_rate(config.nodes.len() / usize::from(config.row_count));
@@ -57,9 +71,13 @@ impl BatchPacer {
         .await;
         for (offset, mut stream) in streams {
             while let Some(chunk) = stream.next_results().await {
-                chunk
-                    .into_iter()
-                    .for_each(|(index, result)| results[offset + index as usize] = result);
+                for (index, result) in chunk {
+                    let position = offset + index as usize;
+                    results.results[position] = result;
+                    results
+                        .legacy_ids
+                        .extend(stream.find_legacy_id(index).map(|id| (position, id)));
+                }
             }
         }
         results

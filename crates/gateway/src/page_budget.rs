@@ -13,8 +13,8 @@ use tokio::time::timeout;
 use crate::limits::{BODY_TIMEOUT, MAX_PENDING_PAGE_BYTES, PAGE_QUEUE_TIMEOUT};
 use crate::problem::Problem;
 
-/// The JSON of a payment with 16 legs and the longest values. A memo's byte takes up to six.
-const MAX_ROW_BYTES: u32 = 2320 + 6 * mergeledger_types::MAX_MEMO_BYTES as u32;
+/// The JSON of a settlement with 16 legs and the longest values. A memo's byte takes up to six.
+const MAX_ROW_BYTES: u32 = 2560 + 6 * mergeledger_types::MAX_MEMO_BYTES as u32;
 /// Covers a request's own state, so that the number of small pages is bounded too.
 const PAGE_OVERHEAD_BYTES: u32 = 256 << 10;
 const CHUNK_BYTES: usize = 64 << 10;

@@ -17,7 +17,13 @@ use crate::submission::{IDEMPOTENCY_KEY, IdempotencyKey, SubmitResponse, submit_
 use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
-/// Submit one payment
+/// The types that `POST /v1/payments` takes.
+pub(crate) const PAYMENT_TYPES: [OperationType; 5] = {
+    use OperationType::*;
+    [Transfer, Mint, Burn, Sweep, Hold]
+};
+
+/// Submit one payment or hold
 ///
 /// The payment's ID is the header `Idempotency-Key`, or else the field `id`.
 #[utoipa::path(
@@ -39,11 +45,11 @@ pub(crate) async fn create_payment(
 ) -> SubmitResponse {
     let envelope = Envelope::parse_json(&request.text)?;
     let id = choose_id(key, &envelope)?;
-    let body = envelope.parse_body(Some(OperationType::Transfer))?;
-    if !matches!(body, Body::Transfer { .. } | Body::Mint(_) | Body::Burn(_) | Body::Sweep(_)) {
-        return Err(FieldError::new("type", "expected transfer, mint, burn or sweep").into());
+    let operation_type = envelope.parse_type(Some(OperationType::Transfer))?;
+    if !PAYMENT_TYPES.contains(&operation_type) {
+        return Err(FieldError::new("type", "expected transfer, mint, burn, sweep or hold").into());
     }
-    submit_operation(&caller, id, body).await
+    submit_operation(&caller, id, envelope.parse_body(Some(operation_type))?).await
 }
 
 fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, FieldError> {

@@ -32,6 +32,9 @@ pub(crate) struct ProblemResponse {
     /// The ID of the refused or undecided operation.
     #[serde(skip_serializing_if = "Option::is_none")]
     id: Option<String>,
+    /// The key of the refused settlement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
     /// The block of the refusal, or the block at which an account was absent.
     #[serde(skip_serializing_if = "Option::is_none")]
     block: Option<u64>,
@@ -72,9 +75,14 @@ impl Problem {
     }
 
     pub fn with_result(mut self, result: ResultResponse) -> Self {
-        let ResultResponse { id, block, reason, account, replayed, .. } = result;
-        self.0.replayed = replayed;
+        let ResultResponse { id, key, block, reason, account, replayed, .. } = result;
+        (self.0.key, self.0.replayed) = (key, replayed);
         (self.0.id, self.0.block, self.0.reason, self.0.account) = (id, block, reason, account);
+        self
+    }
+
+    pub fn with_field(mut self, field: Option<String>) -> Self {
+        self.0.field = field;
         self
     }
 
@@ -103,9 +111,7 @@ impl IntoResponse for Problem {
 
 impl From<FieldError> for Problem {
     fn from(error: FieldError) -> Self {
-        let mut problem = Self::from_invalid_request(error.to_string());
-        problem.0.field = Some(error.field);
-        problem
+        Self::from_invalid_request(error.to_string()).with_field(Some(error.field))
     }
 }
 

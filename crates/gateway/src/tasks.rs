@@ -17,10 +17,6 @@ impl DisconnectSignal {
     pub async fn wait_for_disconnect(&self) {
         self.0.closed().await;
     }
-
-    pub fn is_disconnected(&self) -> bool {
-        self.0.is_closed()
-    }
 }
 
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw

@@ -74,7 +74,9 @@ pub enum Command {
     Burn(pay::BurnArguments),
     /// Move an account's balance to another, as far as their limits allow
     Sweep(pay::SweepArguments),
-    /// Look up or cancel a payment by its ID
+    /// Reserve funds of an account until they are captured, voided or expire
+    Hold(pay::HoldArguments),
+    /// Look up, cancel, capture, void or refund a payment by its ID
     #[command(subcommand)]
     Payment(payment::Arguments),
     /// Apply a CSV or JSON Lines file of accounts or payments
@@ -136,6 +138,7 @@ impl Command {
             Self::Mint(arguments) => pay::run_mint(options, arguments).await,
             Self::Burn(arguments) => pay::run_burn(options, arguments).await,
             Self::Sweep(arguments) => pay::run_sweep(options, arguments).await,
+            Self::Hold(arguments) => pay::run_hold(options, arguments).await,
             Self::Payment(arguments) => payment::run_command(options, arguments).await,
             Self::Import(arguments) => import::run_command(options, arguments).await,
             Self::Export(arguments) => export::run_command(options, arguments).await,

@@ -1,7 +1,9 @@
-//! `mergeledger pay`, `mint`, `burn` and `sweep`.
+//! `mergeledger pay`, `mint`, `burn`, `sweep` and `hold`.
 
+use mergeledger_client::Client;
+use mergeledger_schema::request::parse_expiry;
 use mergeledger_schema::{parse_account_id, parse_amount, parse_integer};
-use mergeledger_types::{AccountId, Body, Leg, SupplyChange, Sweep};
+use mergeledger_types::{AccountId, Body, Expiry, Hold, Leg, SupplyChange, Sweep};
 
 use crate::assets::resolve_asset;
 use crate::exit::CommandResult;
@@ -62,6 +64,27 @@ pub struct SweepArguments {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("expiry").required(true))]
+pub struct HoldArguments {
+    /// The account whose funds to reserve
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    from: AccountId,
+    /// The only account that a capture can pay [default: any]
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
+    to: Option<AccountId>,
+    /// From the time of the hold's block; at most 30 days
+    #[arg(long, value_name = "SECONDS", group = "expiry")]
+    #[arg(value_parser = |text: &str| parse_integer(text).map(Expiry::AfterSeconds))]
+    expires_in_seconds: Option<Expiry>,
+    /// An RFC 3339 time, or a date in UTC; at most 30 days ahead
+    #[arg(long, value_name = "TIME", group = "expiry")]
+    #[arg(value_parser = |text: &str| parse_expiry(None, Some(text)).map_err(|error| error.message))]
+    expires_at: Option<Expiry>,
+    #[command(flatten)]
+    payment: PaymentArguments,
+}
+
+#[derive(clap::Args)]
 struct PaymentArguments {
     /// In minor units: 1250 for 12.50
     #[arg(long, allow_negative_numbers = true, value_parser = parse_amount)]
@@ -89,14 +112,27 @@ struct CommonArguments {
 }
 
 #[derive(Clone)]
-struct LegArgument {
+pub struct LegArgument {
     from: AccountId,
     to: AccountId,
     amount: u64,
     asset: Option<String>,
 }
 
-fn parse_leg(text: &str) -> Result<LegArgument, String> {
+/// A leg without an asset has that of its debited account.
+pub async fn resolve_legs(
+    client: &Client,
+    arguments: impl IntoIterator<Item = LegArgument>,
+) -> anyhow::Result<Vec<Leg>> {
+    let mut legs = Vec::new();
+    for LegArgument { from, to, amount, asset } in arguments {
+        let asset = resolve_asset(client, asset.as_deref(), from).await?;
+        legs.push(Leg { from, to, amount, asset });
+    }
+    Ok(legs)
+}
+
+pub fn parse_leg(text: &str) -> Result<LegArgument, String> {
     let parts: Vec<&str> = text.splitn(4, ':').collect();
     let [from, to, amount, ref asset @ ..] = parts[..] else {
         return Err("expected FROM:TO:AMOUNT or FROM:TO:AMOUNT:ASSET".to_owned());
@@ -114,11 +150,8 @@ pub async fn run_pay(options: &GlobalOptions, arguments: PayArguments) -> Comman
     let PayArguments { from, to, payment, legs: further_legs } = arguments;
     let PaymentArguments { amount, common } = payment;
     let CommonArguments { asset, id, code, reference, memo } = common;
-    let mut legs = Vec::new();
-    for leg in [LegArgument { from, to, amount, asset }].into_iter().chain(further_legs) {
-        let asset = resolve_asset(&client, leg.asset.as_deref(), leg.from).await?;
-        legs.push(Leg { from: leg.from, to: leg.to, amount: leg.amount, asset });
-    }
+    let first_leg = LegArgument { from, to, amount, asset };
+    let legs = resolve_legs(&client, [first_leg].into_iter().chain(further_legs)).await?;
     submit_operation(
         options,
         &client,
@@ -143,6 +176,17 @@ pub async fn run_sweep(options: &GlobalOptions, arguments: SweepArguments) -> Co
     let asset = resolve_asset(&client, asset.as_deref(), from).await?;
     let sweep = Sweep { from, to, asset, keep, max_amount, code, reference, memo: memo.into() };
     submit_operation(options, &client, id, Body::Sweep(sweep)).await
+}
+
+pub async fn run_hold(options: &GlobalOptions, arguments: HoldArguments) -> CommandResult {
+    let client = options.connect_client().await?;
+    let HoldArguments { from, to, expires_in_seconds, expires_at, payment } = arguments;
+    let PaymentArguments { amount, common } = payment;
+    let CommonArguments { asset, id, code, reference, memo } = common;
+    let asset = resolve_asset(&client, asset.as_deref(), from).await?;
+    let expiry = expires_in_seconds.or(expires_at).expect("the group is required");
+    let hold = Hold { from, to, amount, asset, expiry, code, reference, memo: memo.into() };
+    submit_operation(options, &client, id, Body::Hold(hold)).await
 }
 
 async fn change_supply(

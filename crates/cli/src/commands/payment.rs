@@ -2,16 +2,18 @@
 
 use mergeledger_client::index::{IndexClient, MAX_PAGE_SIZE, Order, PageRequest};
 use mergeledger_client::{Client, Consistency};
-use mergeledger_schema::response::{PaymentResponse, ResultResponse, Status};
-use mergeledger_schema::{OperationId, escape_controls, parse_reference};
-use mergeledger_types::{Body, StoredOperation};
+use mergeledger_schema::response::{
+    LegResponse, PaymentLookupResponse, PaymentResponse, ResultResponse, Status,
+};
+use mergeledger_schema::{Decimal, OperationId, OperationType, escape_controls, parse_reference};
+use mergeledger_types::{AssetId, Body, HoldStatus};
 
 use super::settlement;
 use crate::assets::format_amount;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
-use crate::submission::{format_outcome, submit_operation};
+use crate::submission::{format_response_outcome, submit_operation};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -30,11 +32,13 @@ pub enum Arguments {
         /// The UUID or the text that the operation was submitted with
         id: OperationId,
     },
-    /// Pay all or part of a payment back, or release a hold (exit code 3 if it exceeds the remainder)
+    /// Pay all or part of a payment back, or release part of a hold (exit code 3 if it exceeds the remainder)
     Refund(settlement::RefundArguments),
-    /// Pay all or part of a hold to a third account (exit code 3 if it exceeds the remainder)
+    /// Pay all or part of a hold to its payee (exit code 3 if it exceeds the remainder)
     Capture(settlement::CaptureArguments),
-    /// Show the remainder of each leg of a payment, and its refunds and captures
+    /// Release the remainder of a hold (exit code 3 if it has none)
+    Void(settlement::CommonArguments),
+    /// Show the remainder of each leg of a payment or hold, and its settlements
     Settlements {
         /// The ID of the payment or hold
         id: OperationId,
@@ -51,26 +55,22 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
         Arguments::Refund(arguments) => settlement::run_refund(options, &client, arguments).await,
         Arguments::Capture(arguments) => settlement::run_capture(options, &client, arguments).await,
+        Arguments::Void(arguments) => settlement::run_void(options, &client, arguments).await,
         Arguments::Settlements { id } => settlement::print_settlements(options, &client, id).await,
     }
 }
 
-async fn print_payment(
-    options: &GlobalOptions,
-    client: &Client,
-    OperationId { id, text }: OperationId,
-) -> CommandResult {
-    let name = text.escape_debug().to_string();
-    let Some(stored) = client.find_payments(&[id], Consistency::Current).await?.pop().flatten()
-    else {
+async fn print_payment(options: &GlobalOptions, client: &Client, id: OperationId) -> CommandResult {
+    let (name, text) = (id.text.escape_debug().to_string(), id.text.clone());
+    let lookup = PaymentLookupResponse::read_payments(client, vec![id], Consistency::Current);
+    let Some(response) = lookup.await?.payments.pop() else {
         let advice = "this is not a refusal; resend it, or run `mergeledger payment cancel`";
         let response = ResultResponse::from_status(Some(text), Status::Unknown);
         print_result(options, &response, format!("{name}: no outcome yet; {advice}"))?;
         return Ok(ExitStatus::Unknown);
     };
-    let response = PaymentResponse::read_details(client, text, &stored).await?;
-    let mut lines = vec![format!("{name}: {}", format_outcome(&stored.outcome))];
-    lines.extend(describe_body(client, &stored));
+    let mut lines = vec![format!("{name}: {}", describe_outcome(&response))];
+    lines.extend(describe_body(client, &response));
     lines.extend(
         response.limits.iter().flat_map(serde_json::to_string).map(|json| format!("limits {json}")),
     );
@@ -78,6 +78,13 @@ async fn print_payment(
     lines.extend(response.reference.map(|reference| format!("reference {reference}")));
     lines.extend(response.memo.as_deref().map(|memo| format!("memo {}", escape_controls(memo))));
     lines.extend(response.timestamp.as_ref().map(|timestamp| format!("time {timestamp}")));
+    lines.extend(response.expires_at.as_ref().map(|time| format!("expires at {time}")));
+    lines.extend(response.state.zip(response.remainder).map(|(state, remainder)| match state {
+        HoldStatus::Open => format!("open, with the remainder {remainder}"),
+        HoldStatus::Captured => "captured".to_owned(),
+        HoldStatus::Voided => "voided".to_owned(),
+        HoldStatus::Expired => "expired".to_owned(),
+    }));
     lines.extend(response.settled_payment_id.as_ref().map(|id| format!("settles {id}")));
     lines.extend(response.uuid.as_ref().map(|uuid| format!("stored as {uuid}")));
     print_result(options, &response, lines.join("\n  "))?;
@@ -102,7 +109,7 @@ async fn print_matches(options: &GlobalOptions, client: Client, reference: u128)
         table.add_row([
             &payment.timestamp.as_deref().unwrap_or_default(),
             &payment.block,
-            &payment.operation_type.as_str(),
+            &payment.settlement_type.unwrap_or(payment.operation_type.as_str()),
             &payment.reason.unwrap_or("committed"),
             &payment.id,
         ]);
@@ -111,51 +118,52 @@ async fn print_matches(options: &GlobalOptions, client: Client, reference: u128)
     Ok(ExitStatus::Success)
 }
 
-pub fn describe_body(client: &Client, stored: &StoredOperation) -> Vec<String> {
-    let format_amount = |amount: u64, asset| format_amount(client, amount.into(), asset);
-    let line = match &stored.operation.body {
-        Body::Transfer { legs, .. } => {
-            let lines = legs.iter().map(|leg| {
-                format!(
-                    "transfer {} from {} to {}",
-                    format_amount(leg.amount, leg.asset),
-                    leg.from,
-                    leg.to
-                )
-            });
-            return lines.collect();
-        }
-        Body::Mint(mint) => {
-            format!("mint {} to {}", format_amount(mint.amount, mint.asset), mint.account)
-        }
-        Body::Burn(burn) => {
-            format!("burn {} from {}", format_amount(burn.amount, burn.asset), burn.account)
-        }
-        Body::Hold(_) | Body::Settlement(_) => String::new(), // PENDING(surface)
-        Body::Sweep(sweep) => {
-            let format_part = |prefix, amount: Option<u64>| {
-                amount
-                    .map(|it| format!("{prefix}{}", format_amount(it, sweep.asset)))
-                    .unwrap_or_default()
-            };
-            format!(
-                "sweep{} from {} to {}{}{}",
-                format_part(" ", stored.outcome.get_amount()),
-                sweep.from,
-                sweep.to,
-                format_part(", keeping ", Some(sweep.keep).filter(|&keep| keep > 0)),
-                format_part(", at most ", sweep.max_amount),
-            )
-        }
-        Body::CreateAccount { account, asset, .. } => {
-            format!("create account {account} of asset {asset}")
-        }
-        Body::OpenAccount(account) => {
-            let balance = self::format_amount(client, account.balance.into(), account.asset);
-            format!("open account {} with {balance}", account.id)
-        }
-        Body::UpdateAccount { account, .. } => format!("update account {account}"),
-        Body::Cancel => "cancelled before any operation with this ID arrived".to_owned(),
+pub fn describe_outcome(payment: &PaymentResponse) -> String {
+    let account = payment.account.filter(|_| payment.reason.is_some());
+    format_response_outcome(payment.block, payment.reason, account)
+}
+
+pub fn describe_legs(client: &Client, kind: &str, legs: &[LegResponse]) -> Vec<String> {
+    let describe_leg = |LegResponse { from, to, amount, asset }: &LegResponse| {
+        let amount = format_amount(client, amount.0.into(), AssetId(*asset));
+        format!("{kind} {amount} from {from} to {to}")
     };
-    vec![line]
+    legs.iter().map(describe_leg).collect()
+}
+
+pub fn describe_body(client: &Client, payment: &PaymentResponse) -> Vec<String> {
+    let kind = payment.settlement_type.unwrap_or(payment.operation_type.as_str());
+    let format_money = |prefix: &str, amount: Option<Decimal<u64>>| {
+        let (amount, asset) = (amount?.0.into(), AssetId(payment.asset?));
+        Some(format!("{prefix}{}", format_amount(client, amount, asset)))
+    };
+    let parts = match (payment.operation_type, payment.account.filter(|_| payment.limits.is_some()))
+    {
+        (OperationType::Transfer, _) if !payment.legs.is_empty() => {
+            let mut lines = describe_legs(client, kind, &payment.legs);
+            lines.extend(payment.released_amount.map(describe_release));
+            return lines;
+        }
+        (OperationType::Cancel, _) => {
+            vec![Some("cancelled before any operation with this ID arrived".to_owned())]
+        }
+        (OperationType::UpdateAccount, Some(id)) => vec![Some(format!("update account {id}"))],
+        (_, Some(id)) => vec![
+            payment.asset.map(|asset| format!("create account {id} of asset {asset}")),
+            format_money(if payment.from.is_some() { " with -" } else { " with " }, payment.amount),
+        ],
+        _ => vec![
+            Some(kind.to_owned()),
+            format_money(" ", payment.amount),
+            payment.from.map(|from| format!(" from {from}")),
+            payment.to.map(|to| format!(" to {to}")),
+            format_money(", keeping ", payment.keep.filter(|keep| keep.0 > 0)),
+            format_money(", at most ", payment.max_amount),
+        ],
+    };
+    vec![parts.into_iter().flatten().collect()]
+}
+
+pub fn describe_release(amount: Decimal<u64>) -> String {
+    format!("release {amount} minor units")
 }

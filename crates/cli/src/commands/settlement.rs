@@ -1,26 +1,33 @@
-//! `mergeledger payment refund`, `capture` and `settlements`.
+//! `mergeledger payment capture`, `void`, `refund` and `settlements`.
 
-use mergeledger_client::{Client, Consistency, LegPortion, SettlementError, SettlementRequest};
-use mergeledger_schema::response::{SettlementListResponse, SettlementResponse, Status};
+use anyhow::{anyhow, bail};
+use mergeledger_client::{Client, Consistency};
+use mergeledger_schema::response::{
+    ResultResponse, SettlementListResponse, SettlementResponse, Status, describe_settlement_refusal,
+};
 use mergeledger_schema::{OperationId, parse_account_id, parse_amount, parse_integer};
-use mergeledger_types::{AccountId, StoredOperation};
+use mergeledger_types::{AccountId, LegPortion, Settlement, SettlementAction};
 
-use super::payment::describe_body;
+use super::pay::{LegArgument, parse_leg, resolve_legs};
+use super::payment::{describe_body, describe_legs, describe_outcome, describe_release};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
-use crate::submission::{format_outcome, print_submission_result};
+use crate::submission::{format_response_outcome, print_submission_result};
 
 #[derive(clap::Args)]
-struct CommonArguments {
+pub struct CommonArguments {
     /// The ID of the payment or hold
     id: OperationId,
     /// A UUID or any text. Repeating it for this payment never applies twice
     #[arg(long)]
     key: OperationId,
-    /// In minor units [default: the remainder]
-    #[arg(long, allow_negative_numbers = true, value_parser = parse_amount)]
-    amount: Option<u64>,
+    /// Your own 16-bit number [default: the payment's]
+    #[arg(long, value_parser = parse_integer::<u16>)]
+    code: Option<u16>,
+    /// Your own 128-bit number [default: the payment's]
+    #[arg(long, value_parser = parse_integer::<u128>)]
+    reference: Option<u128>,
     /// Your own text of up to 128 bytes, stored with the settlement forever
     #[arg(long, default_value = "", hide_default_value = true)]
     memo: String,
@@ -30,6 +37,9 @@ struct CommonArguments {
 pub struct RefundArguments {
     #[command(flatten)]
     common: CommonArguments,
+    /// In minor units [default: the remainder]
+    #[arg(long, allow_negative_numbers = true, value_parser = parse_amount)]
+    amount: Option<u64>,
     /// One of several legs, from 0; all that are named apply, or none does
     #[arg(long = "leg", value_name = "INDEX[:AMOUNT]", value_parser = parse_portion, conflicts_with = "amount")]
     portions: Vec<LegPortion>,
@@ -39,15 +49,21 @@ pub struct RefundArguments {
 pub struct CaptureArguments {
     #[command(flatten)]
     common: CommonArguments,
-    /// The account to credit
+    /// In minor units [default: the remainder]
+    #[arg(long, allow_negative_numbers = true, value_parser = parse_amount)]
+    amount: Option<u64>,
+    /// The account to credit [default: the payee that the hold binds]
     #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
-    to: AccountId,
-    /// One of several legs, from 0
+    to: Option<AccountId>,
+    /// One of several legs of a transfer, from 0
     #[arg(long = "leg", value_name = "INDEX")]
     leg_index: Option<u16>,
-    /// Also refund the rest of the leg, atomically
+    /// Also return the rest to the payer, atomically
     #[arg(long)]
     release_remainder: bool,
+    /// A further leg, such as a fee, which commits or fails with the capture
+    #[arg(long = "extra-leg", value_name = "FROM:TO:AMOUNT[:ASSET]", value_parser = parse_leg)]
+    extra_legs: Vec<LegArgument>,
 }
 
 fn parse_portion(text: &str) -> Result<LegPortion, String> {
@@ -60,54 +76,68 @@ fn parse_portion(text: &str) -> Result<LegPortion, String> {
 pub async fn run_refund(
     options: &GlobalOptions,
     client: &Client,
-    RefundArguments { common, portions }: RefundArguments,
+    RefundArguments { common, amount, portions }: RefundArguments,
 ) -> CommandResult {
-    let request = match portions.is_empty() {
-        true => SettlementRequest::create_refund(common.amount),
-        false => SettlementRequest::Refund(portions),
+    let action = match portions.is_empty() {
+        true => SettlementAction::create_refund(amount),
+        false => SettlementAction::Refund(portions),
     };
-    settle_payment(options, client, common, request).await
+    settle_payment(options, client, common, action).await
 }
 
 pub async fn run_capture(
     options: &GlobalOptions,
     client: &Client,
-    CaptureArguments { common, to, leg_index, release_remainder }: CaptureArguments,
+    arguments: CaptureArguments,
 ) -> CommandResult {
-    let portion = LegPortion { leg_index, amount: common.amount };
-    let request = SettlementRequest::Capture { portion, to, release_remainder };
-    settle_payment(options, client, common, request).await
+    let CaptureArguments { common, amount, to, leg_index, release_remainder, extra_legs } =
+        arguments;
+    let (portion, extra_legs) =
+        (LegPortion { leg_index, amount }, resolve_legs(client, extra_legs).await?.into());
+    let action = SettlementAction::Capture { portion, to, release_remainder, extra_legs };
+    settle_payment(options, client, common, action).await
+}
+
+pub async fn run_void(
+    options: &GlobalOptions,
+    client: &Client,
+    arguments: CommonArguments,
+) -> CommandResult {
+    settle_payment(options, client, arguments, SettlementAction::Void).await
 }
 
 async fn settle_payment(
     options: &GlobalOptions,
     client: &Client,
-    CommonArguments { id: payment, key, memo, .. }: CommonArguments,
-    request: SettlementRequest,
+    CommonArguments { id: parent, key, code, reference, memo }: CommonArguments,
+    action: SettlementAction,
 ) -> CommandResult {
-    let result = client.settle_payment(payment.id, key.id, &request, &memo).await;
-    let response = SettlementResponse::from(&result);
-    let text = match result {
-        Ok(settlement) => {
-            let note = "\n  an earlier submission; nothing was applied again";
-            describe_settlement(client, &settlement.stored)
-                + if settlement.is_replay { note } else { "" }
+    let (kind, settlement) = (action.as_str(), Settlement::new(parent.id, key.id, action));
+    let settlement = Settlement { code, reference, memo: memo.into(), ..settlement };
+    let response = SettlementResponse::submit_settlement(client, key.text, settlement).await;
+    let ResultResponse { ref id, status, block, replayed, reason, account, .. } = response.result;
+    let message = response.result.message.as_deref().unwrap_or_default();
+    let outcome = format_response_outcome(block.unwrap_or_default(), reason, account);
+    let (exit_status, text) = match status {
+        Status::Committed => {
+            let mut lines = vec![format!("{}: {outcome}", id.as_deref().unwrap_or_default())];
+            lines.extend(describe_legs(client, kind, &response.legs));
+            lines.extend(response.released_amount.map(describe_release));
+            lines.extend(
+                replayed.then(|| "an earlier submission; nothing was applied again".into()),
+            );
+            (ExitStatus::Success, lines.join("\n  "))
         }
-        Err(error @ (SettlementError::PaymentNotFound | SettlementError::Forbidden { .. })) => {
-            return Err(error.into());
+        Status::Refused => (ExitStatus::Refused, format!("{outcome}; {message}")),
+        Status::Invalid if response.result.field.is_none() => bail!("{message}"),
+        Status::Invalid => (ExitStatus::Usage, format!("invalid: {message}")),
+        Status::Unknown => {
+            let advice = "repeat the command with the same --key";
+            (ExitStatus::Unknown, format!("unknown outcome ({message}); {advice}"))
         }
-        Err(SettlementError::Unknown(cause)) => {
-            format!("unknown outcome ({cause}); repeat the command with the same --key")
-        }
-        Err(error) => format!("{}: {error}", error.get_code()),
     };
     print_submission_result(options, &response, &text);
-    Ok(match response.result.status {
-        Status::Committed => ExitStatus::Success,
-        Status::Refused => ExitStatus::Refused,
-        Status::Invalid => ExitStatus::Usage,
-        Status::Unknown => ExitStatus::Unknown,
-    })
+    Ok(exit_status)
 }
 
 pub async fn print_settlements(
@@ -115,19 +145,18 @@ pub async fn print_settlements(
     client: &Client,
     payment: OperationId,
 ) -> CommandResult {
-    let state = client.read_settlements(payment.id, Consistency::Current).await?;
+    let list = SettlementListResponse::read_settlements(client, payment.id, Consistency::Current);
+    let list = list.await?.map_err(|reason| anyhow!(describe_settlement_refusal(reason)))?;
     let mut table = Table::new(["LEG", "PAYER", "PAYEE", "AMOUNT", "REMAINDER"]);
-    for (index, leg) in state.legs.iter().enumerate() {
-        table.add_row([&index, &leg.payer, &leg.leg.to, &leg.leg.amount, &leg.remainder]);
+    for (index, leg) in list.legs.iter().enumerate() {
+        let payee = leg.to.map_or("-".to_owned(), |to| to.to_string());
+        table.add_row([&index, &leg.payer, &payee, &leg.amount, &leg.remainder]);
     }
     let mut sections = vec![table.to_string()];
-    sections.extend(state.settlements.values().map(|stored| describe_settlement(client, stored)));
-    let response = SettlementListResponse::read_details(client, &state).await?;
-    print_result(options, &response, sections.join("\n"))?;
+    sections.extend(list.settlements.iter().map(|settlement| {
+        let body = describe_body(client, settlement).join("\n  ");
+        format!("{}: {}\n  {body}", settlement.id, describe_outcome(settlement))
+    }));
+    print_result(options, &list, sections.join("\n"))?;
     Ok(ExitStatus::Success)
-}
-
-fn describe_settlement(client: &Client, stored: &StoredOperation) -> String {
-    let legs = describe_body(client, stored).join("\n  ");
-    format!("{}: {}\n  {legs}", stored.operation.id, format_outcome(&stored.outcome))
 }

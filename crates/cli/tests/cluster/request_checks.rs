@@ -2,10 +2,8 @@
 
 use std::io::{Read, Write};
 
-use mergeledger_client::{
-    AdminCommand, Client, ClientOptions, Profile, Role, TokenRecord, find_settled_payment,
-};
-use mergeledger_types::{AccountId, AssetId, Body, Leg, Operation, PaymentId};
+use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile, Role, TokenRecord};
+use mergeledger_types::PaymentId;
 use serde_json::json;
 
 use crate::harness::TestCluster;
@@ -83,29 +81,21 @@ fn long_poll_of_a_revoked_token_reveals_no_later_payment() {
 }
 
 #[test]
-fn settlement_of_a_pay_token_cannot_use_the_id_of_an_account_import() {
+fn id_of_a_settlement_cannot_be_cancelled_or_taken_in_advance() {
     let (cluster, http) = start_cluster();
     cluster.run_json("account create 2 --asset 1");
     cluster.run_json("mint --to 1 --amount 5");
-    let token = cluster.run_json("token create --name shop --role pay")["token"].take();
-    let http = http.with_token(token.as_str().unwrap());
-    let import_id = PaymentId::from_import_step(AccountId(100), 1);
-    let leg = Leg { from: AccountId(2), to: AccountId(1), amount: 5, asset: AssetId(1) };
-    let body = Body::Transfer {
-        legs: [leg].into_iter().collect(),
-        code: 1,
-        reference: 0,
-        memo: Default::default(),
-    };
-    let payment_id = find_settled_payment(&Operation { id: import_id, body }).unwrap().to_string();
-    let transfer = json!({"from": 1, "to": 2, "amount": 5, "asset": 1});
-    http.send_request("POST /v1/payments", Some(&payment_id), transfer).expect_status(201);
-
-    for (route, body) in [("refunds", json!({})), ("captures", json!({"to": 1}))] {
-        let route = format!("POST /v1/payments/{payment_id}/{route}");
-        http.send_request(&route, Some("a"), body).assert_problem(403, "forbidden");
+    let (payment, key) = (PaymentId(1), PaymentId(2));
+    cluster.run_json(&format!("pay --from 1 --to 2 --amount 4 --id {payment}"));
+    let id = payment.derive_settlement_id(key).to_string();
+    let transfer =
+        json!({"id": id, "type": "transfer", "from": 1, "to": 2, "amount": 1, "asset": 1});
+    for result in http.submit_operations(&[transfer, json!({"id": id, "type": "cancel"})]) {
+        assert_eq!([&result["status"], &result["field"]], ["invalid", "id"]);
     }
-    http.get_path(&format!("/v1/payments/{import_id}")).expect_status(404);
+    let route = format!("POST /v1/payments/{id}/cancel");
+    http.send_request(&route, None, "").assert_problem(400, "invalid_request");
+    assert_eq!(cluster.run_json(&format!("payment refund {payment} --key {key}"))["id"], id);
 }
 
 #[tokio::test]

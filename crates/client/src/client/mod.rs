@@ -3,6 +3,7 @@
 mod administration;
 mod capacity;
 mod reads;
+mod settlements;
 mod submissions;
 mod voter_quorum;
 
@@ -96,8 +97,7 @@ impl Client {
         self.create_caller_with_role(self.max_role)
     }
 
-    /// Like [`Self::create_caller`]. Each operation that needs more than `role` is forbidden, also one
-    /// that a settlement derives.
+    /// Like [`Self::create_caller`]. Each operation that needs more than `role` is forbidden.
     pub fn create_caller_with_role(&self, role: Role) -> Self {
         Self::from_handle(Arc::clone(&self.handle), role.min(self.max_role))
     }

@@ -1,24 +1,82 @@
 //! The calls that submit operations.
 
-use mergeledger_types::{Operation, OperationTable};
+use std::collections::BTreeMap;
+
+use futures_util::{FutureExt, future::BoxFuture};
+use mergeledger_types::{BlockNumber, Operation, OperationTable, PaymentId, Settlement};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::task::JoinSet;
 
 use crate::driver::{ResultChunk, Waiter};
+use crate::legacy_settlements::{LegacyResult, find_legacy_request, settle_legacy_payment};
 use crate::{BatchResult, Client, ClientError, SubmitResult};
 
 /// The results of one submission, in the order of their arrival.
 pub struct ResultStream {
     receiver: mpsc::UnboundedReceiver<ResultChunk>,
     unknown_cause: Option<ClientError>,
+    /// `None` unless the submission has a settlement.
+    settlements: Option<Box<PendingSettlements>>,
+    legacy_ids: BTreeMap<u32, PaymentId>,
+}
+
+/// What the settlements of payments from before release 0.5.0 need for their second submission.
+struct PendingSettlements {
+    client: Client,
+    operations: OperationTable,
+    tasks: JoinSet<(u32, LegacyResult)>,
+}
+
+impl PendingSettlements {
+    /// Returns false unless `result` starts a task, which then has the result of operation `index`.
+    fn start_task(&mut self, index: u32, result: &SubmitResult) -> bool {
+        let Some(block) = find_legacy_request(result) else { return false };
+        let body = self.operations.get_body(&self.operations.get_rows()[index as usize]);
+        let Some(settlement) = body.get_settlement().filter(|it| it.legacy.is_none()) else {
+            return false;
+        };
+        let task = create_legacy_task(self.client.clone(), settlement.clone(), block);
+        self.tasks.spawn(task.map(move |result| (index, result)));
+        true
+    }
+}
+
+/// Boxed, because the task itself awaits a `ResultStream`.
+fn create_legacy_task(
+    client: Client,
+    settlement: Settlement,
+    block: BlockNumber,
+) -> BoxFuture<'static, LegacyResult> {
+    settle_legacy_payment(client, settlement, block).boxed()
 }
 
 impl ResultStream {
     /// Returns some results, each with its operation's index, or `None` once every operation has
     /// had exactly one. Cancel safe.
     pub async fn next_results(&mut self) -> Option<Vec<(u32, SubmitResult)>> {
-        let (results, unknown_cause) = self.receiver.recv().await?;
-        self.unknown_cause = unknown_cause.map(|cause| *cause).or(self.unknown_cause.take());
-        Some(results)
+        while let Some((mut results, unknown_cause)) = self.receiver.recv().await {
+            self.unknown_cause = unknown_cause.map(|cause| *cause).or(self.unknown_cause.take());
+            let Some(settlements) = &mut self.settlements else { return Some(results) };
+            results.retain(|(index, result)| !settlements.start_task(*index, result));
+            if !results.is_empty() {
+                return Some(results);
+            }
+        }
+        let (index, LegacyResult { result, unknown_cause, stored_id }) =
+            match self.settlements.as_mut()?.tasks.join_next().await? {
+                Ok(result) => result,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and drops this task too.
+                Err(_) => std::future::pending().await,
+            };
+        self.unknown_cause = unknown_cause.or(self.unknown_cause.take());
+        self.legacy_ids.extend(stored_id.map(|id| (index, id)));
+        Some(vec![(index, result)])
+    }
+
+    /// Like [`BatchResult::find_legacy_id`], for the results so far.
+    pub fn find_legacy_id(&self, index: u32) -> Option<PaymentId> {
+        self.legacy_ids.get(&index).copied()
     }
 
     /// Like [`BatchResult::get_unknown_cause`], for the results so far.
@@ -43,7 +101,7 @@ impl Client {
                 results[index as usize] = result;
             }
         }
-        BatchResult { results, unknown_cause: stream.unknown_cause }
+        BatchResult { results, unknown_cause: stream.unknown_cause, legacy_ids: stream.legacy_ids }
     }
 
     /// Submits again those of `operations` whose entry in `results` is `Unknown`, and replaces these
@@ -61,11 +119,13 @@ impl Client {
         let is_unknown = |result: &SubmitResult| *result == SubmitResult::Unknown;
         let mut unknown_operations = operations.clone();
         unknown_operations.retain_indices(|index| is_unknown(&results.results[index]));
-        let BatchResult { results: new_results, unknown_cause } =
-            self.submit_batch(unknown_operations).await;
-        results.unknown_cause = unknown_cause;
-        let unknown_results = results.results.iter_mut().filter(|result| is_unknown(result));
-        unknown_results.zip(new_results).for_each(|(result, new_result)| *result = new_result);
+        let new_results = self.submit_batch(unknown_operations).await;
+        let unknown_results = (0..).zip(&mut results.results).filter(|entry| is_unknown(entry.1));
+        for (new_index, (index, result)) in unknown_results.enumerate() {
+            *result = new_results.get_result(new_index);
+            results.legacy_ids.extend(new_results.find_legacy_id(new_index).map(|id| (index, id)));
+        }
+        results.unknown_cause = new_results.unknown_cause;
         results.iter_results().filter(is_unknown).count()
     }
 
@@ -102,6 +162,11 @@ impl Client {
                     .send((results.collect(), (!operations.is_empty()).then(|| Box::new(error))));
             }
         }
-        ResultStream { receiver, unknown_cause: None }
+        let has_settlement = operations.may_have_other_bodies()
+            && operations.get_rows().iter().any(|row| row.id.is_settlement());
+        let settlements = has_settlement.then(|| {
+            Box::new(PendingSettlements { client: self.clone(), operations, tasks: JoinSet::new() })
+        });
+        ResultStream { receiver, unknown_cause: None, settlements, legacy_ids: BTreeMap::new() }
     }
 }

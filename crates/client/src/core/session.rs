@@ -17,7 +17,7 @@ use super::router::is_config_routable;
 use super::submissions::Submissions;
 use super::task::{Freshness, Owner, Target, Task, TaskId, TaskKind, split_request_id};
 use super::{ClientOutput, Reply};
-use crate::{ClientError, SubmitResult};
+use crate::ClientError;
 
 /// The answering node may itself be behind, so a refresh can need several requests.
 const CONFIG_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -196,8 +196,8 @@ impl Session {
                 for &(index, outcome) in outcomes {
                     let is_replay = matches!(response, Response::Replayed { .. })
                         && tracked.history.is_earlier_submission(outcome.get_block());
-                    let create_result = || SubmitResult::Decided { outcome, is_replay };
-                    self.submissions.record_results(&[origins[index as usize]], create_result);
+                    let origin = origins[index as usize];
+                    self.submissions.record_outcome(origin, tracked.history, outcome, is_replay);
                 }
                 (outcomes.iter().map(|entry| entry.1.get_block()).max(), true)
             }

@@ -9,7 +9,8 @@ use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, enc
 use mergeledger_protocol::client::{ArchiveReadState, OperationResult, Request};
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_types::{
-    BlockNumber, MonotonicTime, OperationRow, OperationTable, Outcome, Role, ShardCount, ShardId,
+    BlockNumber, MonotonicTime, OperationRow, OperationTable, Outcome, RefusalReason, Role,
+    ShardCount, ShardId,
 };
 
 use super::calls::{CallTable, Origin, Slot};
@@ -168,12 +169,25 @@ impl Submissions {
                 }
                 OperationResult::Deferred => continue,
             };
-            self.record_results(&origins[index..=index], || SubmitResult::Decided {
-                outcome,
-                is_replay,
-            });
+            self.record_outcome(origins[index], history, outcome, is_replay);
         }
         self.record_results(&origins[run_start..], create_commit);
+    }
+
+    pub fn record_outcome(
+        &mut self,
+        origin: Origin,
+        history: AttemptHistory,
+        outcome: Outcome,
+        is_replay: bool,
+    ) {
+        // Of the refusals that store nothing, only this one may not apply to another attempt.
+        let reason = outcome.get_refusal().map(|refusal| refusal.reason);
+        if reason == Some(RefusalReason::PaymentNotFound) && history.has_several_attempts() {
+            self.record_failure(&[origin], &ClientError::ParentNotFoundAfterRetry);
+        } else {
+            self.record_results(&[origin], || SubmitResult::Decided { outcome, is_replay });
+        }
     }
 
     /// Gives a result to each operation that has none yet. Creating is cheaper than cloning.
@@ -313,7 +327,7 @@ fn check_operation(
     row: &OperationRow,
 ) -> Result<(), SubmitResult> {
     let body = operations.get_body(row);
-    body.validate().map_err(SubmitResult::Invalid)?;
+    body.validate_operation(row.id).map_err(SubmitResult::Invalid)?;
     let required_role = body.get_required_role(row.id);
     if role >= required_role { Ok(()) } else { Err(SubmitResult::Forbidden { required_role }) }
 }

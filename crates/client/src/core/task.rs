@@ -132,6 +132,10 @@ impl AttemptHistory {
         self.attempt_count = self.attempt_count.saturating_sub(1);
     }
 
+    pub fn has_several_attempts(self) -> bool {
+        self.attempt_count > 1
+    }
+
     /// Returns true if no attempt of this batch can have caused a replayed outcome of `block`.
     pub fn is_earlier_submission(self, block: BlockNumber) -> bool {
         self.attempt_count == 1 || block <= self.preceding_block

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use mergeledger_client::core::CallerId;
-use mergeledger_client::{ClientError, Rejection, SettlementRequest, SubmitResult};
+use mergeledger_client::{Rejection, SubmitResult};
 use mergeledger_types::{NodeId, PaymentId, Role};
 
 use crate::fake_cluster::Fault;
@@ -81,16 +81,5 @@ async fn closing_a_caller_drops_its_queued_operation() {
     let (result, ()) = tokio::join!(caller.submit(create_transfer(1, 1)), close_caller);
     assert_eq!(result, SubmitResult::Unknown);
     assert!(client.submit(create_transfer(2, 1)).await.get_outcome().is_some());
-    assert_eq!(server.lock_cluster().ledger.operations.len(), 1);
-}
-
-#[tokio::test]
-async fn abandoned_settlement_submits_nothing() {
-    let server = FakeServer::start().await;
-    let client = server.connect_client().await;
-    client.submit(create_transfer(1, 1)).await;
-    let (payment, key, request) = (PaymentId(1), PaymentId(2), SettlementRequest::RefundRemainder);
-    let result = client.settle_payment_unless_abandoned(payment, key, &request, "", &|| true).await;
-    assert_eq!(result, Err(ClientError::Closed.into()));
     assert_eq!(server.lock_cluster().ledger.operations.len(), 1);
 }

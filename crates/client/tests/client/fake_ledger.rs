@@ -50,6 +50,10 @@ impl FakeLedger {
         block: BlockNumber,
         operation: Operation,
     ) -> Option<OperationResult> {
+        if operation.id.is_settlement() {
+            let reason = RefusalReason::PaymentNotFound;
+            return Some(OperationResult::Refused(Refusal { reason, account: None }));
+        }
         if let Some(stored) = self.operations.get(&operation.id) {
             return Some(if stored.operation != operation {
                 OperationResult::Refused(Refusal {

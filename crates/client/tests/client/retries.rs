@@ -1,8 +1,10 @@
 //! The timeouts that end a wait, and the delays that bound the rate of retries.
 
-use mergeledger_client::{Consistency, Rejection};
+use mergeledger_client::{Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::Request;
-use mergeledger_types::{AccountId, NodeId};
+use mergeledger_types::{
+    AccountId, NodeId, PaymentId, RefusalReason, Settlement, SettlementAction,
+};
 
 use crate::fake_cluster::Fault;
 use crate::fake_ledger::create_transfers;
@@ -24,6 +26,22 @@ fn batch_is_resent_although_no_replica_is_better_than_the_one_that_lost_it() {
     harness.run_for(300);
     harness.cluster.faults.clear();
     assert!(harness.wait_for_results(call)[0].get_outcome().is_some());
+}
+
+#[test]
+fn missing_parent_is_unknown_if_another_attempt_may_still_find_it() {
+    let void = Settlement::new(PaymentId(1), PaymentId(2), SettlementAction::Void);
+    let (mut harness, operations) =
+        (Harness::new(3), [void.into_operation()].into_iter().collect());
+    let refusal = harness.run_submission(&operations)[0].get_outcome().unwrap().get_refusal();
+    assert_eq!(refusal.unwrap().reason, RefusalReason::PaymentNotFound);
+
+    harness.cluster.faults = NODES.map(|node| (node, Fault::IngestStuck)).into();
+    let (call, start_millis) = (harness.submit_operations(&operations), harness.now_millis);
+    harness.run_for(300);
+    harness.cluster.faults.clear();
+    assert_eq!(harness.wait_for_results(call), [SubmitResult::Unknown]);
+    assert!(harness.now_millis - start_millis < 10_000, "the result is that of the timeout");
 }
 
 #[test]

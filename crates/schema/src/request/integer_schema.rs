@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use mergeledger_types::{MAX_AMOUNT, MAX_UTC_OFFSET_SECONDS};
+use mergeledger_types::{MAX_AMOUNT, MAX_HOLD_SECONDS, MAX_UTC_OFFSET_SECONDS};
 use utoipa::openapi::RefOr;
 use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Schema, Type};
 
@@ -35,6 +35,7 @@ define_schemas! {
     AmountInput: u64, 1, MAX_AMOUNT.into();
     UtcOffsetInput: i32, (-MAX_UTC_OFFSET_SECONDS).into(), MAX_UTC_OFFSET_SECONDS as u128;
     SweepAmountInput: u64, 0, MAX_AMOUNT.into();
+    HoldSecondsInput: u32, 1, MAX_HOLD_SECONDS.into();
     InitialFloorInput: i64, i64::MIN, 0;
     InitialCeilingInput: i64, 0, MAX_AMOUNT.into();
 }

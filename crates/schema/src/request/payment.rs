@@ -12,7 +12,7 @@ use super::json::reject_null;
 use crate::integer::Amount;
 use crate::{Decimal, FieldError};
 
-#[derive(Deserialize, ToSchema)]
+#[derive(Clone, Copy, Deserialize, ToSchema)]
 pub struct LegRequest {
     #[schema(value_type = U64Input)]
     from: Decimal<u64>,

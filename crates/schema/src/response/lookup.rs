@@ -1,11 +1,13 @@
 //! Lookups by ID, which add the fields that a stored operation lacks.
 
+use futures_util::future::try_join3;
 use mergeledger_client::{Client, ClientError, Consistency};
+use mergeledger_types::{Body, StoredOperation};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::PaymentResponse;
-use crate::OperationId;
+use crate::{Decimal, OperationId};
 
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct PaymentLookupResponse {
@@ -24,16 +26,37 @@ impl PaymentLookupResponse {
         let payment_ids = Vec::from_iter(ids.iter().map(|id| id.id));
         let payments = client.find_payments(&payment_ids, consistency).await?;
         let found = Vec::from_iter(payments.iter().flatten());
-        let mut times = client.get_outcome_times(&found).await?.into_iter();
+        let is_hold = |stored: &StoredOperation| {
+            matches!(stored.operation.body, Body::Hold(_)) && stored.outcome.get_refusal().is_none()
+        };
+        let hold_ids =
+            Vec::from_iter(found.iter().filter(|it| is_hold(it)).map(|it| it.operation.id));
+        // The session includes the block of every answer so far.
+        let (times, legacy_parents, holds) = try_join3(
+            client.get_outcome_times(&found),
+            client.find_legacy_parents(&found),
+            client.read_states(&hold_ids, Consistency::Session),
+        )
+        .await?;
+        let (mut details, mut holds) = (times.into_iter().zip(legacy_parents), holds.into_iter());
         let mut response = Self::default();
         for (OperationId { text, .. }, stored) in ids.into_iter().zip(payments) {
             let Some(stored) = stored else {
                 response.missing.push(text);
                 continue;
             };
-            let timestamp_micros = times.next().expect("each operation has a time");
-            let payment = PaymentResponse::new(Some(text), &stored);
-            response.payments.push(payment.with_timestamp(timestamp_micros));
+            let (timestamp_micros, legacy_parent) = details.next().expect("each has its details");
+            let mut payment =
+                PaymentResponse::new(Some(text), &stored).with_timestamp(timestamp_micros);
+            if let Some(parent) = legacy_parent {
+                payment.settled_payment_id = Some(parent.to_string());
+            }
+            if is_hold(&stored) {
+                let state = holds.next().flatten().ok_or(ClientError::UnexpectedResponse)?;
+                payment.remainder = Some(Decimal(state.legs[0].remainder));
+                payment.state = state.hold.map(|hold| hold.status);
+            }
+            response.payments.push(payment);
         }
         Ok(response)
     }

@@ -11,5 +11,5 @@ pub use account::{AccountListResponse, AccountResponse, AssetResponse};
 pub use entry::{BalanceResponse, EntryResponse};
 pub use lookup::PaymentLookupResponse;
 pub use payment::{LegResponse, PaymentResponse};
-pub use result::{ResultResponse, Status};
+pub use result::{ResultResponse, Status, describe_settlement_refusal};
 pub use settlement::{SettlementListResponse, SettlementResponse};

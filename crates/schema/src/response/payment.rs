@@ -1,9 +1,8 @@
 //! A stored operation with its outcome.
 
-use mergeledger_client::{Client, ClientError};
 use mergeledger_types::{
-    Account, BlockNumber, Body, BodyView, CallerData, Leg, Lineage, Posting, StoredOperation,
-    iter_postings,
+    Account, BlockNumber, Body, BodyView, CallerData, Expiry, Hold, HoldStatus, Leg, Lineage,
+    Posting, Settlement, SettlementAction, StoredOperation, iter_postings,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -50,19 +49,19 @@ pub struct PaymentResponse {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub account: Option<Decimal<u64>>,
-    /// The legs of a transfer.
+    /// The legs of a transfer, which includes a committed capture or refund.
     #[serde(skip_serializing_if = "SmallVec::is_empty")]
     #[schema(value_type = Vec<LegResponse>)]
     pub legs: SmallVec<[LegResponse; 1]>,
-    /// The account that a burn or a sweep debits.
+    /// The account that a burn or a sweep debits, or whose funds are held or released.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub from: Option<Decimal<u64>>,
-    /// The account that a mint or a sweep credits.
+    /// The account that a mint or a sweep credits, or the payee of a hold.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub to: Option<Decimal<u64>>,
-    /// Of a mint, a burn or a committed sweep.
+    /// Of a mint, a burn, a hold or a committed sweep, or of the first leg of a settlement.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub amount: Option<Decimal<u64>>,
@@ -93,7 +92,31 @@ pub struct PaymentResponse {
     /// The block's time in RFC 3339.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timestamp: Option<String>,
-    /// Only in the lookup of a refund or capture by ID: the UUID of the payment that it settles.
+    /// Of a hold, if its request has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_in_seconds: Option<u32>,
+    /// Of a hold, in RFC 3339.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<String>,
+    /// Only in the lookup of a committed hold: the amount that is still held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub remainder: Option<Decimal<u64>>,
+    /// Only in the lookup of a committed hold: `open`, `captured`, `voided` or `expired`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub state: Option<HoldStatus>,
+    /// Of a settlement: `capture`, `void`, `refund` or `expiry`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settlement_type: Option<&'static str>,
+    /// The UUID of a settlement's key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// What a settlement has released of a hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub released_amount: Option<Decimal<u64>>,
+    /// The UUID of a settlement's parent. Settlements of releases 0.3.0 and 0.4.0 have it only in lookups.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settled_payment_id: Option<String>,
     /// Only in the feed of a restored ledger, after the restored blocks: that ledger's lineage.
@@ -147,39 +170,39 @@ impl PaymentResponse {
             reference,
             memo: None,
             timestamp,
+            expires_in_seconds: None,
+            expires_at: None,
+            remainder: None,
+            state: None,
+            settlement_type: None,
+            key: None,
+            released_amount: None,
             settled_payment_id: None,
             lineage: None,
         };
         let data = BodyView::from(&operation.body).get_caller_data();
         response.set_caller_data(data);
-        response.set_body(&operation.body);
+        response.set_body(&operation.body, stored.actual_legs.as_deref());
         response
     }
 
-    /// Like `new`, with the fields that need further reads.
-    pub async fn read_details(
-        client: &Client,
-        caller_id: String,
-        stored: &StoredOperation,
-    ) -> Result<Self, ClientError> {
-        let timestamp_micros = client.get_outcome_time(stored).await?;
-        let settled_payment = client.read_settled_payment(stored).await?;
-        Ok(Self {
-            settled_payment_id: settled_payment.map(|payment| payment.operation.id.to_string()),
-            ..Self::new(Some(caller_id), stored).with_timestamp(timestamp_micros)
-        })
-    }
-
-    pub fn with_timestamp(self, timestamp_micros: u64) -> Self {
+    pub fn with_timestamp(mut self, timestamp_micros: u64) -> Self {
+        if let Some(seconds) = self.expires_in_seconds.filter(|_| self.reason.is_none()) {
+            let expires_at = Expiry::AfterSeconds(seconds).compute_time(timestamp_micros);
+            self.expires_at = Some(format_timestamp(expires_at));
+        }
         Self { timestamp: Some(format_timestamp(timestamp_micros)), ..self }
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
-    fn set_body(&mut self, body: &Body) {
+    fn set_body(&mut self, body: &Body, actual_legs: Option<&[Leg]>) {
         match body {
             Body::Transfer { legs, .. } => self.legs = legs.iter().map(LegResponse::from).collect(),
             Body::Mint(_) | Body::Burn(_) => self.set_supply_change(body),
-            Body::Hold(_) | Body::Settlement(_) => {} // PENDING(surface)
+            Body::Hold(hold) => self.set_hold(hold),
+            Body::Settlement(settlement) => {
+                self.set_settlement(settlement, actual_legs.unwrap_or_default())
+            }
             Body::Sweep(sweep) => {
                 (self.from, self.to) = (Some(Decimal(sweep.from.0)), Some(Decimal(sweep.to.0)));
                 (self.asset, self.keep) = (Some(sweep.asset.0), Some(Decimal(sweep.keep)));
@@ -194,6 +217,29 @@ impl PaymentResponse {
                 self.limits = Some(Box::new((*patch).into()));
             }
             Body::Cancel => {}
+        }
+    }
+
+    fn set_hold(&mut self, &Hold { from, to, amount, asset, expiry, .. }: &Hold) {
+        (self.from, self.to) = (Some(Decimal(from.0)), to.map(|to| Decimal(to.0)));
+        (self.amount, self.asset) = (Some(Decimal(amount)), Some(asset.0));
+        match expiry {
+            Expiry::AfterSeconds(seconds) => self.expires_in_seconds = Some(seconds),
+            Expiry::AtMillis(_) => self.expires_at = Some(format_timestamp(expiry.compute_time(0))),
+        }
+    }
+
+    fn set_settlement(&mut self, settlement: &Settlement, actual_legs: &[Leg]) {
+        self.settlement_type = Some(settlement.action.as_str());
+        self.settled_payment_id = Some(settlement.parent.to_string());
+        self.key =
+            (settlement.action != SettlementAction::Expire).then(|| settlement.key.to_string());
+        self.legs = actual_legs.iter().filter(|leg| !leg.is_release()).map(Into::into).collect();
+        if let Some(release) = actual_legs.last().filter(|leg| leg.is_release()) {
+            self.released_amount = Some(Decimal(release.amount));
+            if self.legs.is_empty() {
+                (self.from, self.asset) = (Some(Decimal(release.from.0)), Some(release.asset.0));
+            }
         }
     }
 

@@ -1,56 +1,108 @@
-//! The result of a refund or capture, and the settlements of a payment.
+//! The result of a single settlement, and the settlements of a payment.
 
-use futures_util::future::try_join_all;
-use mergeledger_client::{Client, ClientError, Settlement, SettlementError, SettlementState};
+use mergeledger_client::{Client, ClientError, Consistency};
+use mergeledger_types::{
+    BlockNumber, Body, LegPortion, Outcome, ParentState, PaymentId, PaymentSettlements,
+    RefusalReason, Settlement, SettlementAction,
+};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{LegResponse, PaymentResponse, ResultResponse, Status};
-use crate::{Decimal, FieldError};
+use crate::Decimal;
 
-/// `id` is the UUID of the settlement's own transfer, and not the caller's key.
+/// `id` is the settlement's UUID if it is stored, and not the caller's key.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct SettlementResponse {
     #[serde(flatten)]
     pub result: ResultResponse,
+    /// What a commit has moved between accounts.
     pub legs: Vec<LegResponse>,
+    /// What a commit has released of a hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub released_amount: Option<Decimal<u64>>,
 }
 
-impl From<&Result<Settlement, SettlementError>> for SettlementResponse {
-    fn from(result: &Result<Settlement, SettlementError>) -> Self {
-        match result {
-            Ok(Settlement { stored, is_replay }) => {
-                let PaymentResponse { id, legs, .. } = PaymentResponse::new(None, stored);
-                let result = ResultResponse::from_outcome(Some(id), &stored.outcome);
-                Self {
-                    result: ResultResponse { replayed: *is_replay, ..result },
-                    legs: legs.into_vec(),
+impl SettlementResponse {
+    /// Submits `settlement`, and reads the details that its outcome lacks. `key` is the caller's string.
+    pub async fn submit_settlement(client: &Client, key: String, settlement: Settlement) -> Self {
+        let (parent, action) = (settlement.parent, settlement.action.clone());
+        let operation = settlement.into_operation();
+        let derived_id = operation.id;
+        let results = client.submit_batch([operation].into_iter().collect()).await;
+        let (id, result) = (results.find_legacy_id(0).unwrap_or(derived_id), results.get_result(0));
+        let mut response = Self::from(ResultResponse::from_settlement(key.clone(), id, &result));
+        match result.get_outcome() {
+            None => {
+                let cause = results.get_unknown_cause().map(ToString::to_string);
+                response.result.message = response.result.message.or(cause);
+            }
+            Some(Outcome::Committed { block, .. }) => {
+                if let Err(cause) = response.read_commit(client, id, block).await {
+                    let (key, message) = (Some(key), Some(cause.to_string()));
+                    let unknown = ResultResponse::from_status(None, Status::Unknown);
+                    return ResultResponse { key, message, ..unknown }.into();
                 }
             }
-            Err(error) => Self { result: convert_error(error), legs: Vec::new() },
+            Some(Outcome::Refused { refusal, .. }) => match refusal.reason {
+                RefusalReason::ExceedsPayment => {
+                    let excess = describe_excess(client, parent, &action).await;
+                    response.result.message = excess.or(response.result.message);
+                }
+                reason if reason.leaves_id_unused() || reason == RefusalReason::IdConflict => {}
+                _ => response.result.id = Some(id.to_string()),
+            },
         }
+        response
+    }
+
+    async fn read_commit(
+        &mut self,
+        client: &Client,
+        id: PaymentId,
+        block: BlockNumber,
+    ) -> Result<(), ClientError> {
+        let stored = client.find_payments(&[id], Consistency::AtLeast(block)).await?.pop();
+        let stored = stored.flatten().ok_or(ClientError::UnexpectedResponse)?;
+        let PaymentResponse { id, legs, released_amount, .. } = PaymentResponse::new(None, &stored);
+        (self.result.id, self.legs, self.released_amount) =
+            (Some(id), legs.into_vec(), released_amount);
+        Ok(())
     }
 }
 
-fn convert_error(error: &SettlementError) -> ResultResponse {
-    let status = match error {
-        SettlementError::Invalid(error) => {
-            return ResultResponse::from_error(None, error.clone().into());
-        }
-        SettlementError::InvalidLeg(message) => {
-            return ResultResponse::from_error(None, FieldError::new("leg", message));
-        }
-        SettlementError::Unknown(_) => Status::Unknown,
-        SettlementError::PaymentNotFound | SettlementError::Forbidden { .. } => Status::Invalid,
-        _ => Status::Refused,
+impl From<ResultResponse> for SettlementResponse {
+    fn from(result: ResultResponse) -> Self {
+        Self { result, legs: Vec::new(), released_amount: None }
+    }
+}
+
+/// Names an amount of `action` that exceeds its remainder. Remainders never grow, so it still does.
+async fn describe_excess(
+    client: &Client,
+    parent: PaymentId,
+    action: &SettlementAction,
+) -> Option<String> {
+    let portions = match action {
+        SettlementAction::Capture { portion, .. } => std::slice::from_ref(portion),
+        SettlementAction::Refund(portions) => portions,
+        SettlementAction::Void | SettlementAction::Expire => &[],
     };
-    let (reason, message) = (Some(error.get_code()), Some(error.to_string()));
-    ResultResponse { reason, message, ..ResultResponse::from_status(None, status) }
+    portions.iter().find(|portion| portion.amount.is_some())?;
+    let mut payments = client.read_settlements(&[parent], Consistency::Session).await.ok()?;
+    let ParentState { legs, .. } = payments.pop()??.state?;
+    portions.iter().find_map(|&LegPortion { leg_index, amount }| {
+        let index = leg_index.map(usize::from).or(legs.iter().position(|leg| !leg.is_refund))?;
+        let (amount, remainder) = (amount?, legs.get(index)?.remainder);
+        (amount > remainder)
+            .then(|| format!("amount {amount} exceeds the remainder {remainder} of leg {index}"))
+    })
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct SettlementListResponse {
-    /// The legs of the payment.
+    /// The legs of the payment. A hold has one.
     pub legs: Vec<PaymentLegResponse>,
     /// Committed and refused, oldest first.
     pub settlements: Vec<PaymentResponse>,
@@ -60,8 +112,15 @@ pub struct SettlementListResponse {
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct PaymentLegResponse {
-    #[serde(flatten)]
-    pub leg: LegResponse,
+    #[schema(value_type = String)]
+    pub from: Decimal<u64>,
+    /// Null for a hold that binds no payee.
+    #[schema(value_type = Option<String>, required)]
+    pub to: Option<Decimal<u64>>,
+    #[schema(value_type = String)]
+    pub amount: Decimal<u64>,
+    #[schema(format = Int64)]
+    pub asset: u32,
     /// The account that a refund pays: `from` or, for a capture, the payer of the hold.
     #[schema(value_type = String)]
     pub payer: Decimal<u64>,
@@ -71,27 +130,38 @@ pub struct PaymentLegResponse {
 }
 
 impl SettlementListResponse {
-    /// Reads the time of each settlement's block.
-    pub async fn read_details(
+    /// The inner error is `PaymentNotFound` or `PaymentNotSettleable`.
+    pub async fn read_settlements(
         client: &Client,
-        state: &SettlementState,
-    ) -> Result<Self, ClientError> {
-        const CONCURRENT_QUERY_COUNT: usize = 256;
-        let legs = state.legs.iter().map(|leg| PaymentLegResponse {
-            leg: LegResponse::from(&leg.leg),
-            payer: Decimal(leg.payer.0),
-            remainder: Decimal(leg.remainder),
-        });
-        let all_settlements = Vec::from_iter(state.settlements.values());
-        let mut settlements = Vec::with_capacity(all_settlements.len());
-        for chunk in all_settlements.chunks(CONCURRENT_QUERY_COUNT) {
-            let queries =
-                Vec::from_iter(chunk.iter().map(|stored| client.get_outcome_time(stored)));
-            for (stored, timestamp_micros) in chunk.iter().zip(try_join_all(queries).await?) {
-                settlements
-                    .push(PaymentResponse::new(None, stored).with_timestamp(timestamp_micros));
+        id: PaymentId,
+        consistency: Consistency,
+    ) -> Result<Result<Self, RefusalReason>, ClientError> {
+        let answer = client.read_settlements(&[id], consistency).await?.pop().flatten();
+        let Some(PaymentSettlements { payment, state, settlements, .. }) = answer else {
+            return Ok(Err(RefusalReason::PaymentNotFound));
+        };
+        let Some(state) = state else { return Ok(Err(RefusalReason::PaymentNotSettleable)) };
+        let legs = match &payment.operation.body {
+            Body::Hold(hold) => {
+                vec![(Decimal(hold.from.0), hold.to.map(|to| Decimal(to.0)), Decimal(hold.amount))]
             }
-        }
-        Ok(Self { legs: legs.collect(), settlements, block: state.block.0 })
+            _ => {
+                let legs = PaymentResponse::new(None, &payment).legs;
+                legs.iter().map(|leg| (leg.from, Some(leg.to), leg.amount)).collect()
+            }
+        };
+        let legs = legs.into_iter().zip(&state.legs).map(|((from, to, amount), leg)| {
+            let (payer, remainder) = (Decimal(leg.payer.0), Decimal(leg.remainder));
+            PaymentLegResponse { from, to, amount, asset: leg.asset.0, payer, remainder }
+        });
+        let blocks = settlements.iter().map(|stored| stored.outcome.get_block());
+        let block = blocks.fold(payment.outcome.get_block(), Ord::max);
+        let times = client.get_outcome_times(&Vec::from_iter(&settlements)).await?;
+        let create_row = |(stored, timestamp_micros)| PaymentResponse {
+            settled_payment_id: Some(id.to_string()),
+            ..PaymentResponse::new(None, stored).with_timestamp(timestamp_micros)
+        };
+        let settlements = settlements.iter().zip(times).map(create_row).collect();
+        Ok(Ok(Self { legs: legs.collect(), settlements, block: block.0 }))
     }
 }

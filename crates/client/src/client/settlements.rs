@@ -1,0 +1,82 @@
+//! The call that reads remainders and settlements. Settlements are submitted like any operation.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
+use mergeledger_protocol::client::{Answer, BlockSelector, Query};
+use mergeledger_types::{BlockNumber, ParentState, PaymentId, PaymentSettlements, ShardId};
+
+use crate::legacy_settlements::add_legacy_settlements;
+use crate::{Client, ClientError, Consistency};
+
+/// Each payment of an answer can have 1,000 settlements.
+const MAX_QUERY_ID_COUNT: usize = 32;
+
+impl Client {
+    /// Like [`Self::find_payments`], but also returns each payment's settlements, its remainders
+    /// and, for a hold, its expiry and its status.
+    pub async fn read_settlements(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<PaymentSettlements>>, ClientError> {
+        self.query_settlements(ids, consistency, Some).await
+    }
+
+    /// Like [`Self::read_settlements`], but keeps only the states, so that its memory is bounded.
+    /// `None` is a payment that has no outcome, or that cannot be settled.
+    pub async fn read_states(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<ParentState>>, ClientError> {
+        self.query_settlements(ids, consistency, |payment| payment.state).await
+    }
+
+    async fn query_settlements<T>(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+        convert: fn(PaymentSettlements) -> Option<T>,
+    ) -> Result<Vec<Option<T>>, ClientError> {
+        self.check_consistency(consistency)?;
+        let block = match consistency.get_minimum_block(self.get_newest_block()) {
+            Some(block) => block,
+            None => self.get_current_block().await?,
+        };
+        let shard_count = self.get_cached_config().get_shard_count();
+        let mut shard_ids = BTreeMap::<_, Vec<_>>::new();
+        for &id in ids {
+            shard_ids.entry(shard_count.get_payment_shard(id)).or_default().push(id);
+        }
+        let queries =
+            shard_ids.iter().map(|(&shard, ids)| self.query_shard(shard, ids, block, convert));
+        let answers = try_join_all(Vec::from_iter(queries)).await?;
+        let mut answers: BTreeMap<_, _> =
+            shard_ids.keys().zip(answers.into_iter().map(Vec::into_iter)).collect();
+        let take_answer = |&id| answers.get_mut(&shard_count.get_payment_shard(id))?.next()?;
+        Ok(ids.iter().map(take_answer).collect())
+    }
+
+    async fn query_shard<T>(
+        &self,
+        shard: ShardId,
+        ids: &[PaymentId],
+        block: BlockNumber,
+        convert: fn(PaymentSettlements) -> Option<T>,
+    ) -> Result<Vec<Option<T>>, ClientError> {
+        let mut values = Vec::with_capacity(ids.len());
+        for chunk in ids.chunks(MAX_QUERY_ID_COUNT) {
+            let query = Query::ReadSettlements(chunk.to_vec());
+            let answer = self.send_query(None, shard, BlockSelector::AtLeast(block), query).await?;
+            let Answer::Settlements(mut payments) = answer else {
+                return Err(ClientError::UnexpectedResponse);
+            };
+            for payment in payments.iter_mut().flatten().filter(|it| it.needs_legacy_state) {
+                add_legacy_settlements(self, payment, block).await?;
+            }
+            values.extend(payments.into_iter().map(|payment| convert(payment?)));
+        }
+        Ok(values)
+    }
+}

@@ -1,0 +1,195 @@
+//! Chains in the encoding of releases 0.3.0 and 0.4.0.
+
+use std::collections::BTreeMap;
+
+use futures_util::FutureExt;
+use mergeledger_types::{AccountId, AssetId, Body, Leg, LegPortion, Operation, SettlementAction};
+
+use super::encoding::{HashedRequest, derive_settlement_id, hash_key};
+use super::*;
+
+const PAYMENT: PaymentId = PaymentId(1);
+const HOLDS: u64 = 100;
+
+#[derive(Default)]
+struct FakeHistory(BTreeMap<PaymentId, StoredOperation>);
+
+impl History for FakeHistory {
+    async fn find_operations(
+        &self,
+        ids: &[PaymentId],
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        Ok(ids.iter().map(|id| self.0.get(id).cloned()).collect())
+    }
+
+    async fn find_ancestor(&self, id: PaymentId) -> Result<Option<StoredOperation>, ClientError> {
+        Ok(self.0.get(&id).cloned())
+    }
+}
+
+impl FakeHistory {
+    /// Commits `PAYMENT` with `legs`, each of which is `(from, to, amount)`.
+    fn new(legs: &[(u64, u64, u64)]) -> Self {
+        let mut history = Self::default();
+        history.commit_transfer(PAYMENT, legs, 0, 0);
+        history
+    }
+
+    fn commit_transfer(
+        &mut self,
+        id: PaymentId,
+        legs: &[(u64, u64, u64)],
+        code: u16,
+        reference: u128,
+    ) {
+        let create_leg = |&(from, to, amount)| Leg {
+            from: AccountId(from),
+            to: AccountId(to),
+            amount,
+            asset: AssetId(1),
+        };
+        let legs = legs.iter().map(create_leg).collect();
+        let body = Body::Transfer { legs, code, reference, memo: Default::default() };
+        let outcome = Outcome::new(BlockNumber(1), None);
+        self.0.insert(id, StoredOperation::new(Operation { id, body }, outcome));
+    }
+
+    /// Commits the first settlement of `payment`, under the key 7.
+    fn commit_settlement(
+        &mut self,
+        payment: PaymentId,
+        request: HashedRequest,
+        legs: &[(u64, u64, u64)],
+    ) -> PaymentId {
+        let (id, code) = (derive_settlement_id(payment, 0), u16::MAX >> (16 - legs.len()));
+        let key_hash = u128::from(hash_key(PaymentId(7)));
+        self.commit_transfer(
+            id,
+            legs,
+            code,
+            key_hash << 64 | u128::from(request.compute_hash()) << 32,
+        );
+        id
+    }
+
+    fn read_chain(&self, payment: PaymentId) -> LegacyChain {
+        LegacyChain::read(self, payment).now_or_never().unwrap().unwrap()
+    }
+
+    /// Returns `None` if the key is unused, and else whether `action` repeats its request.
+    fn match_key(&self, key: u128, action: SettlementAction) -> Option<bool> {
+        let settlement = Settlement::new(PAYMENT, PaymentId(key), action);
+        self.read_chain(PAYMENT).find_key(&settlement).map(|result| result.is_ok())
+    }
+}
+
+fn create_portion(leg_index: u16, amount: Option<u64>) -> LegPortion {
+    LegPortion { leg_index: Some(leg_index), amount }
+}
+
+/// The IDs, codes and references are those that release 0.4.0 stored for these requests.
+#[test]
+fn stored_settlements_keep_their_keys_and_bound_their_payment() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100), (2, HOLDS, 100)]);
+    let capture = SettlementAction::Capture {
+        portion: create_portion(1, Some(6)),
+        to: Some(AccountId(9)),
+        release_remainder: false,
+        extra_legs: Default::default(),
+    };
+    let settlements: [(_, _, _, &[_], _, _); 3] = [
+        (
+            SettlementAction::Refund(vec![create_portion(0, Some(5))]),
+            0xaf034697_ed32_ee8b_d073_45ff07a6b0c4,
+            1,
+            &[(HOLDS, 1, 5)],
+            0xd0a66a65_c7528968_f1389083_00000000,
+            [95, 100],
+        ),
+        (
+            capture,
+            0xdacf9995_0384_d815_0c68_881fb18268b7,
+            2,
+            &[(HOLDS, 9, 6)],
+            0x26f2a114_8cf52011_b8e307a5_00000001,
+            [95, 94],
+        ),
+        (
+            SettlementAction::create_refund(None),
+            0xa41e2def_f15f_06c7_7f2d_890fdfc8e632,
+            3,
+            &[(HOLDS, 1, 95), (HOLDS, 2, 94)],
+            0xcccf6ae5_672fb05e_074eecdb_00000002,
+            [0, 0],
+        ),
+    ];
+    for (key, (action, id, code, legs, reference, remainders)) in (0..).zip(settlements) {
+        assert_eq!(history.match_key(key, action.clone()), None);
+        history.commit_transfer(PaymentId(id), legs, code, reference);
+        assert_eq!(history.match_key(key, action), Some(true));
+        assert_eq!(history.match_key(key, SettlementAction::create_refund(Some(5))), Some(false));
+        let state = history.read_chain(PAYMENT).compute_state();
+        assert_eq!(state.legs, [(AccountId(1), remainders[0]), (AccountId(2), remainders[1])]);
+        assert_eq!(u128::from(state.settlement_count), key + 1);
+    }
+}
+
+#[test]
+fn replayed_row_counts_after_a_gap_and_without_its_reference() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+    history.commit_transfer(derive_settlement_id(PAYMENT, 3), &[(HOLDS, 1, 60)], 0, 0);
+    assert_eq!(history.read_chain(PAYMENT).compute_state().legs, [(AccountId(1), 40)]);
+}
+
+#[test]
+fn long_chain_is_read_completely() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 5000)]);
+    for index in 0..1000 {
+        let id = derive_settlement_id(PAYMENT, index);
+        history.commit_transfer(id, &[(HOLDS, 1, 1)], 1, 1 << 64 | u128::from(index));
+    }
+    assert_eq!(history.read_chain(PAYMENT).compute_state().legs, [(AccountId(1), 4000)]);
+}
+
+#[test]
+fn key_rejects_another_amount_with_the_same_request_hash() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100_000)]);
+    let [first, second] =
+        [24_074, 27_599].map(|amount| [LegPortion { leg_index: None, amount: Some(amount) }]);
+    let request = HashedRequest::Refund(&first);
+    assert_eq!(request.compute_hash(), HashedRequest::Refund(&second).compute_hash());
+    history.commit_settlement(PAYMENT, request, &[(HOLDS, 1, 24_074)]);
+    assert_eq!(history.match_key(7, SettlementAction::Refund(first.into())), Some(true));
+    assert_eq!(history.match_key(7, SettlementAction::Refund(second.into())), Some(false));
+}
+
+#[test]
+fn repeat_may_list_its_legs_in_another_order_but_not_ask_for_their_remainders() {
+    for leg_count in [2, 7, 8, 16] {
+        let mut history = FakeHistory::new(&vec![(1, HOLDS, 100); leg_count]);
+        let create_portions = |amount| {
+            Vec::from_iter((0..leg_count as u16).rev().map(|index| create_portion(index, amount)))
+        };
+        let mut portions = create_portions(Some(5));
+        let legs = vec![(HOLDS, 1, 5); leg_count];
+        history.commit_settlement(PAYMENT, HashedRequest::Refund(&portions), &legs);
+        for _ in 0..3 {
+            let action = SettlementAction::Refund(portions.clone());
+            assert_eq!(history.match_key(7, action), Some(true));
+            portions.rotate_left(1);
+        }
+        let action = SettlementAction::Refund(create_portions(None));
+        assert_eq!(history.match_key(7, action), Some(false));
+    }
+}
+
+#[test]
+fn payer_of_a_chain_of_captures_is_that_of_its_first_transfer() {
+    let (mut history, mut payment) = (FakeHistory::new(&[(7, HOLDS, 50)]), PAYMENT);
+    for from in HOLDS..HOLDS + 100 {
+        let (portion, to) = (LegPortion::default(), AccountId(from + 1));
+        let request = HashedRequest::Capture { portion, to, release_remainder: false };
+        payment = history.commit_settlement(payment, request, &[(from, to.0, 50)]);
+    }
+    assert_eq!(history.read_chain(payment).compute_state().legs, [(AccountId(7), 50)]);
+}
