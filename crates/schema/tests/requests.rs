@@ -63,7 +63,7 @@ fn other_errors_name_their_field() {
         (r#"{"id": "a", "type": "mint", "from": 7, "amount": 5, "asset": 1}"#.to_owned(), "from"),
         (r#"{"id": "a", "type": "create_account", "asset": 1}"#.to_owned(), "account"),
         (r#"{"id": "a", "type": "update_account", "account": 7, "flor": 1}"#.to_owned(), "flor"),
-        (r#"{"id": "a", "type": "refund"}"#.to_owned(), "type"),
+        (r#"{"id": "a", "type": "reversal"}"#.to_owned(), "type"),
         (r#"{"id": "a"}"#.to_owned(), "type"),
         (r#"{"id": 1, "type": "cancel"}"#.to_owned(), "id"),
         (r#"["a", "cancel"]"#.to_owned(), "."),

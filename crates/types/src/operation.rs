@@ -176,7 +176,7 @@ impl InvalidOperation {
             Self::MaxAmount(_) => "max_amount",
             Self::HoldDuration(_) => "expires_in_seconds",
             Self::ExtraLegCount(_) => "extra_legs",
-            Self::RepeatedLeg(_) => "legs",
+            Self::RepeatedLeg(_) => "leg",
             Self::ReservedId | Self::SettlementId => "id",
             Self::Internal => "type",
         }

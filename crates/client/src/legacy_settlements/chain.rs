@@ -45,11 +45,7 @@ impl LegacyChain {
 
     pub fn compute_state(&self) -> LegacyState {
         let payers = self.legs.iter().map(|&(_, payer)| payer);
-        let commits = self.settlements.values().filter(|it| it.outcome.get_refusal().is_none());
-        LegacyState {
-            legs: payers.zip(self.compute_remainders(u32::MAX)).collect(),
-            settlement_count: commits.count() as u32,
-        }
+        LegacyState { legs: payers.zip(self.compute_remainders(u32::MAX)).collect() }
     }
 
     /// Returns the outcome of the key of `settlement` if it has one, or `IdConflict` if that is

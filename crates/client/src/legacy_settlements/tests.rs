@@ -130,7 +130,6 @@ fn stored_settlements_keep_their_keys_and_bound_their_payment() {
         assert_eq!(history.match_key(key, SettlementAction::create_refund(Some(5))), Some(false));
         let state = history.read_chain(PAYMENT).compute_state();
         assert_eq!(state.legs, [(AccountId(1), remainders[0]), (AccountId(2), remainders[1])]);
-        assert_eq!(u128::from(state.settlement_count), key + 1);
     }
 }
 
