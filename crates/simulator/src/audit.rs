@@ -37,15 +37,7 @@ struct ReplicaReader {
 /// Panics unless all replicas agree, and returns their state as events for the checker.
 /// `ids` are all IDs that were ever submitted.
 pub(crate) fn audit_replicas(cluster: &mut Cluster, ids: &[PaymentId]) -> Vec<HistoryEvent> {
-    let deadline = cluster.get_time() + AUDIT_TIMEOUT;
-    let (block, readers) = loop {
-        let block = cluster.get_last_cut_block();
-        match read_replicas(cluster, block, ids) {
-            Ok(readers) => break (block, readers),
-            Err(error) => assert!(cluster.get_time() < deadline, "the audit timed out: {error}"),
-        }
-        cluster.wait_until_healthy();
-    };
+    let (block, readers) = read_newest_block(cluster, ids);
     let mut events = Vec::new();
     let mut shard_states = Vec::new();
     for replicas in readers.chunk_by(|left, right| left.shard == right.shard) {
@@ -77,6 +69,25 @@ pub(crate) fn audit_replicas(cluster: &mut Cluster, ids: &[PaymentId]) -> Vec<Hi
     let accounts = shard_states.iter().flat_map(|state| state.accounts.clone()).collect();
     events.extend(HistoryEvent::create_scan_events(block, block, accounts));
     events
+}
+
+/// Returns the blocks of each shard, which an audit has compared.
+pub(crate) fn export_history(cluster: &mut Cluster) -> Vec<Vec<DecidedBlock>> {
+    let (_, mut readers) = read_newest_block(cluster, &[]);
+    readers.dedup_by_key(|reader| reader.shard);
+    readers.into_iter().map(|reader| reader.state.blocks).collect()
+}
+
+fn read_newest_block(cluster: &mut Cluster, ids: &[PaymentId]) -> (BlockNumber, Vec<ReplicaReader>) {
+    let deadline = cluster.get_time() + AUDIT_TIMEOUT;
+    loop {
+        let block = cluster.get_last_cut_block();
+        match read_replicas(cluster, block, ids) {
+            Ok(readers) => return (block, readers),
+            Err(error) => assert!(cluster.get_time() < deadline, "the audit timed out: {error}"),
+        }
+        cluster.wait_until_healthy();
+    }
 }
 
 fn read_replicas(

@@ -7,7 +7,7 @@ use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::Request;
-use mergeledger_types::{AccountId, BlockNumber, Operation, PaymentId, RefusalReason};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Operation, PaymentId, RefusalReason, StoredOperation};
 
 use crate::{Probe, ProbeCounts};
 
@@ -206,6 +206,16 @@ impl History {
     /// Returns the newest block that any client has seen.
     pub fn get_newest_block(&self) -> BlockNumber {
         self.newest_blocks.values().copied().max().unwrap_or_default()
+    }
+
+    /// Records the outcomes of a backup as if clients had received them.
+    pub fn add_restored_blocks<'a>(&mut self, blocks: impl Iterator<Item = &'a DecidedBlock>) {
+        for decided in blocks {
+            self.events.extend(decided.iter_records().map(|record| {
+                let StoredOperation { operation, outcome, .. } = record.to_stored_operation(decided.block);
+                HistoryEvent::Submission { operation, result: SubmissionResult::Decided(outcome) }
+            }));
+        }
     }
 
     pub fn list_submitted_ids(&self) -> Vec<PaymentId> {

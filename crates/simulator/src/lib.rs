@@ -32,6 +32,7 @@ mod runner;
 mod scheduler;
 mod simulation;
 mod traffic;
+mod wallet_simulation;
 mod workload;
 
 pub use archive::{ArchiveAction, SimulatedArchive};
@@ -50,3 +51,4 @@ pub use probes::{Probe, ProbeCounts};
 pub use runner::{Failure, SweepReport, sweep_seeds};
 pub use simulation::{RunReport, SeedClass, run_modified_seed, run_seed};
 pub use traffic::create_asset_command;
+pub use wallet_simulation::run_wallet_seed;

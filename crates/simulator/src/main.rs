@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use mergeledger_simulator::{
-    ClusterParameters, SeedClass, run_modified_seed, run_seed, sweep_seeds,
+    ClusterParameters, SeedClass, run_modified_seed, run_seed, run_wallet_seed, sweep_seeds,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -29,6 +29,9 @@ struct Arguments {
     /// Gives every run an archive that often loses objects, and nodes that delete history early.
     #[arg(long)]
     archive_loss: bool,
+    /// Runs holds, settlements and restores instead of the default workload.
+    #[arg(long, conflicts_with_all = ["archive_loss", "only"])]
+    wallet: bool,
     /// Skips the seeds outside this class. May be repeated.
     #[arg(long, value_name = "CLASS")]
     only: Vec<SeedClass>,
@@ -46,6 +49,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let run_seed = |seed| match arguments.archive_loss {
+        _ if arguments.wallet => run_wallet_seed(seed),
         true => run_modified_seed(seed, ClusterParameters::maximize_archive_loss),
         false => run_seed(seed),
     };

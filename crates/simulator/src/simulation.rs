@@ -165,7 +165,7 @@ fn run_divergence(
 }
 
 /// Ends by healing the faults.
-fn run_faults(
+pub(crate) fn run_faults(
     cluster: &mut Cluster,
     mut traffic: Option<&mut Traffic>,
     nemesis: &mut Nemesis,
@@ -183,7 +183,7 @@ fn run_faults(
     cluster.heal_faults();
 }
 
-fn run_traffic(cluster: &mut Cluster, traffic: &mut Traffic, duration: Duration) {
+pub(crate) fn run_traffic(cluster: &mut Cluster, traffic: &mut Traffic, duration: Duration) {
     let end_time = cluster.get_time() + duration;
     while cluster.get_time() < end_time {
         let call_time = traffic.start_due_call(cluster);
@@ -191,7 +191,7 @@ fn run_traffic(cluster: &mut Cluster, traffic: &mut Traffic, duration: Duration)
     }
 }
 
-fn finish_membership_changes(cluster: &mut Cluster, operator: &mut Operator) {
+pub(crate) fn finish_membership_changes(cluster: &mut Cluster, operator: &mut Operator) {
     let shard_factor = u32::from(cluster.get_config().get_shard_count().0.div_ceil(12));
     let deadline =
         cluster.get_time() + cluster.scale_duration(MEMBERSHIP_CHANGE_TIMEOUT) * shard_factor;

@@ -63,6 +63,13 @@ impl Traffic {
         self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
     }
 
+    /// Continues on a restored cluster, which may lack the outcomes of earlier operations.
+    pub fn move_to_cluster(&mut self, cluster: &mut Cluster) {
+        self.next_call_time = Duration::ZERO;
+        self.mean_gap = cluster.scale_duration(self.random.draw_millis(20..=200));
+        self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
+    }
+
     /// Starts a call if one is due, and returns the time of the next.
     pub fn start_due_call(&mut self, cluster: &mut Cluster) -> Duration {
         if cluster.get_time() >= self.next_call_time {

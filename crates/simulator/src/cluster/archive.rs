@@ -32,7 +32,7 @@ impl Cluster {
         Heads { archive, lineage: self.get_lineage() }
     }
 
-    fn get_lineage(&self) -> Lineage {
+    pub(super) fn get_lineage(&self) -> Lineage {
         let status = self.monitor.find_newest_status();
         status.and_then(|status| status.sequencer.lineage).expect("a ledger exists")
     }

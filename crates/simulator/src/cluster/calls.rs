@@ -8,7 +8,7 @@ use mergeledger_client::{ClientOptions, ClientStatistics, SubmitResult};
 use mergeledger_protocol::client::{Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::encode;
-use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, Principal, Role};
+use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, Principal, Role};
 
 use super::{Cluster, DIRECT_CONNECTION};
 use crate::audit::audit_replicas;
@@ -83,6 +83,15 @@ impl Cluster {
         let results = self.run_call(client, Call::Submit(operations)).results.values();
         let outcomes: Option<_> = results.map(SubmitResult::get_outcome).collect();
         outcomes.unwrap_or_else(|| panic!("an operation got no outcome\n{}", self.describe_nodes()))
+    }
+
+    /// Cancels a new ID, and returns the block of that outcome.
+    pub(crate) fn decide_unused_id(&mut self) -> BlockNumber {
+        let client = self.add_client(ClientOptions::default());
+        let operation = Operation { id: PaymentId(self.random.draw_u128()), body: Body::Cancel };
+        let block = self.decide_operations(client, vec![operation])[0].get_block();
+        self.close_client(client);
+        block
     }
 
     /// Panics unless the command succeeds.

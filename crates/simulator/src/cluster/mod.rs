@@ -11,6 +11,7 @@ mod divergence;
 mod inspection;
 pub(crate) mod load;
 mod moves;
+mod restore;
 mod storage;
 
 use std::collections::BTreeMap;
@@ -58,6 +59,8 @@ pub struct Cluster {
     last_copies: archive_loss::LastCopyMonitor,
     moves: moves::MoveMonitor,
     divergence: divergence::DivergenceState,
+    /// `None` in a run without a restore.
+    saved_checkpoints: Option<restore::SavedCheckpoints>,
     direct_responses: BTreeMap<RequestId, Response>,
     /// The one that arrived last among the responses to `send_requests`.
     pub last_direct_response: Option<Response>,
@@ -97,6 +100,7 @@ impl Cluster {
             last_copies: Default::default(),
             moves: Default::default(),
             divergence: Default::default(),
+            saved_checkpoints: None,
             direct_responses: BTreeMap::new(),
             last_direct_response: None,
             direct_request_count: 0,
@@ -204,6 +208,7 @@ impl Cluster {
                 self.check_local_deletions();
                 self.check_last_copies();
                 self.inject_archive_loss();
+                self.save_random_checkpoints();
             }
         }
     }

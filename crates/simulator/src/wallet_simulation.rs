@@ -1,0 +1,72 @@
+//! The phases of a random run with holds and settlements, which a restore may continue.
+
+use std::time::Duration;
+
+use mergeledger_protocol::rules::RulesVersion;
+use mergeledger_types::ClusterId;
+
+use crate::nemesis::Nemesis;
+use crate::random::Random;
+use crate::simulation::{finish_membership_changes, run_faults, run_traffic};
+use crate::traffic::Traffic;
+use crate::{Cluster, ClusterParameters, RunReport};
+
+const MAX_RESTORE_COUNT: u64 = 2;
+
+/// Races holds, captures, voids, expiries, refunds, sweeps, freezes and midnights under random faults,
+/// and verifies the result. Half of the runs then restore an earlier block into another cluster, and
+/// repeat that there.
+///
+/// # Panics
+///
+/// If a cluster breaks a promise or an invariant, or fails to make progress.
+pub fn run_wallet_seed(seed: u64) -> RunReport {
+    let mut random = Random::new(seed.rotate_left(32) ^ 1);
+    let parameters = draw_parameters(ClusterId(1), &mut random);
+    tracing::info!(seed, ?parameters);
+    let mut cluster = Cluster::new(parameters, random.draw_u64());
+    let mut traffic = Traffic::new(random.fork(), &mut cluster);
+    traffic.add_period_limits(random.fork(), &mut cluster);
+    cluster.wait_until_healthy();
+    traffic.create_accounts(&mut cluster);
+    let mut restore_count = 0;
+    loop {
+        let first_block = cluster.decide_unused_id();
+        let report = run_wallet_traffic(&mut cluster, &mut traffic, &mut random);
+        if restore_count == MAX_RESTORE_COUNT || random.draw_bool(0.5) {
+            return report;
+        }
+        restore_count += 1;
+        let parameters = draw_parameters(ClusterId(1 + u128::from(restore_count)), &mut random);
+        cluster = cluster.restore_ledger(first_block, parameters, &mut random);
+        traffic.move_to_cluster(&mut cluster);
+    }
+}
+
+fn draw_parameters(cluster_id: ClusterId, random: &mut Random) -> ClusterParameters {
+    let mut parameters = ClusterParameters::draw(&mut random.fork());
+    parameters.genesis.cluster_id = cluster_id;
+    parameters.genesis.rules[0].version = RulesVersion::LATEST;
+    parameters
+}
+
+fn run_wallet_traffic(
+    cluster: &mut Cluster,
+    traffic: &mut Traffic,
+    random: &mut Random,
+) -> RunReport {
+    cluster.start_saving_checkpoints();
+    cluster.set_disk_replacement(true);
+    let mut nemesis = Nemesis::new(random.fork(), cluster.may_move_replicas());
+    if cluster.get_archive().is_some() && random.draw_bool(0.5) {
+        nemesis.add_archive_faults();
+    }
+    if cluster.get_config().row_count > 1 && random.draw_bool(0.1) {
+        nemesis.add_wrong_data(random.draw_duration(Duration::from_secs(2)));
+    }
+    let fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
+    run_faults(cluster, Some(traffic), &mut nemesis, fault_duration);
+    run_traffic(cluster, traffic, random.draw_millis(100..=3000));
+    finish_membership_changes(cluster, &mut nemesis.operator);
+    cluster.verify_run()
+}
