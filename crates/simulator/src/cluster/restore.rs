@@ -12,7 +12,7 @@ use mergeledger_node::{RestoreJob, read_ledger_checkpoint, write_ledger_checkpoi
 use mergeledger_protocol::backup::{Origin, RestoreProgress, RestoreRequest};
 use mergeledger_protocol::client::{Request, Response};
 use mergeledger_storage::{Checkpoint, HistoryOptions, StorageError, Store};
-use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
+use mergeledger_types::{AssetId, BlockNumber, DecidedBlock, NodeId, ShardId};
 
 use super::Cluster;
 use crate::audit::export_history;
@@ -35,6 +35,7 @@ impl Cluster {
     /// From now on, copies checkpoints for [`Cluster::restore_ledger`].
     pub(crate) fn start_saving_checkpoints(&mut self) {
         self.saved_checkpoints = Some(SavedCheckpoints::new());
+        self.list_nodes().into_iter().for_each(|node| self.save_checkpoints(node));
     }
 
     pub(super) fn save_random_checkpoints(&mut self) {
@@ -42,9 +43,12 @@ impl Cluster {
             return;
         }
         let node = self.random.choose_item(&Vec::from_iter(self.machines.keys().copied()));
-        if self.is_suspect(node) {
-            return;
+        if !self.is_suspect(node) {
+            self.save_checkpoints(node);
         }
+    }
+
+    fn save_checkpoints(&mut self, node: NodeId) {
         let disk = Arc::new(self.get_disk(node).create_deep_copy());
         let store = Store::new(disk, HistoryOptions::default());
         // The node may lack the shard, or have a corrupt copy.
@@ -100,7 +104,9 @@ impl Cluster {
         random: &mut Random,
     ) -> Checkpoint {
         let saved = self.saved_checkpoints.as_ref().expect("checkpoints are saved");
-        let mut candidates = vec![Checkpoint { block: BlockNumber(0), bytes: Vec::new() }];
+        // Only a checkpoint has the order of the updates before an earlier restore.
+        let absent = Checkpoint { block: BlockNumber(0), bytes: Vec::new() };
+        let mut candidates = Vec::from_iter(self.config.origin.is_none().then_some(absent));
         candidates.extend(
             (saved.range((shard, BlockNumber(1))..=(shard, last_block)))
                 .map(|(&(_, block), bytes)| Checkpoint { block, bytes: bytes.clone() }),
@@ -143,7 +149,7 @@ impl Cluster {
     }
 }
 
-type SupplyDifferences = Vec<(mergeledger_types::AssetId, i64)>;
+type SupplyDifferences = Vec<(AssetId, i64)>;
 
 impl Backup {
     /// Returns the checkpoint of each of the job's shards.
