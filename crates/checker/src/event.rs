@@ -21,6 +21,7 @@ pub enum HistoryEvent {
         accounts: Vec<Option<Account>>,
     },
     /// The answer of a payment lookup. A stored operation also resolves an unknown outcome.
+    /// Each expiry needs one, because no client submits it.
     Lookup { min_block: BlockNumber, id: PaymentId, stored: Option<StoredOperation> },
     /// Part of a full scan, for a history that does not start from the empty ledger. The replay
     /// starts from the pages with the lowest block; any others are checked as scan pages.
@@ -35,6 +36,9 @@ pub enum HistoryEvent {
     /// The time of a block, as in the feed. A period may have ended wherever these allow it, so without
     /// any, a daily or monthly cap is only checked within each block.
     BlockTime { block: BlockNumber, timestamp_micros: u64 },
+    /// The cluster had no fault in these blocks. So it released each hold within `max_delay_micros` of
+    /// its expiry, or of `first_block` if that is later. Elsewhere, an expiry may be arbitrarily late.
+    ExpiryBound { first_block: BlockNumber, last_block: BlockNumber, max_delay_micros: u64 },
     /// The recorder has written an event for each of its submissions.
     RecordingEnd,
 }
@@ -42,7 +46,7 @@ pub enum HistoryEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionResult {
-    /// Includes `id_conflict` refusals, and the target's outcome that a cancel returns.
+    /// Includes the refusals that leave no record, such as `id_conflict`, and the target's outcome that a cancel returns.
     Decided(Outcome),
     /// Invalid or forbidden: this attempt was certainly not executed.
     Rejected,

@@ -9,7 +9,7 @@ use mergeledger_types::{AccountId, Operation};
 
 use crate::CheckReport;
 use crate::ViolationKind::LimitBroken;
-use crate::account::{Allowance, Delta, Side, collect_deltas};
+use crate::deltas::{Delta, Side};
 use crate::replay::{BlockChanges, Ledger};
 
 /// The distance to the floor or the ceiling, for each side whose net commits exceed it.
@@ -24,7 +24,7 @@ pub fn check_funding(
     let block = changes.block;
     let mut margins = Vec::from_iter(changes.used_amounts.iter().filter_map(|(&key, used)| {
         let state = ledger.accounts.get(&key.0)?;
-        let margin = Allowance::new(state.balance, &state.loosest, key.1).balance_margin;
+        let margin = state.compute_allowance(&state.loosest, key.1).balance_margin;
         (used.net > margin).then_some((key, margin))
     }));
     if margins.is_empty() {
@@ -32,8 +32,7 @@ pub fn check_funding(
     }
     margins.sort_unstable();
     for &((account, side), margin) in &margins {
-        let amount = changes.get_used_amounts(account, side).net
-            - changes.get_used_amounts(account, side.get_opposite()).net;
+        let amount = -changes.compute_margin_change(account, side);
         if amount > margin {
             let state = ledger.accounts[&account];
             let message = format_args!(
@@ -44,7 +43,12 @@ pub fn check_funding(
     }
     // A ceiling holds only for the final balance.
     margins.retain(|((_, side), _)| *side == Side::Debit);
-    for Operation { id, body } in find_unfunded_commits(margins.into_iter().collect(), commits) {
+    // A release needs no funds, so it may come first.
+    let add_releases = |(key, margin): ((AccountId, Side), i128)| {
+        (key, margin + changes.get_held_amounts(key.0).released)
+    };
+    let margins = margins.into_iter().map(add_releases).collect();
+    for Operation { id, body } in find_unfunded_commits(margins, changes, commits) {
         let message = format_args!(
             "block {block} committed {id} ({body:?}), which passes a floor in every serial order"
         );
@@ -55,10 +59,11 @@ pub fn check_funding(
 /// Returns the commits that exceed a margin even after all opposite deltas that can precede them.
 fn find_unfunded_commits(
     mut margins: Margins,
+    changes: &BlockChanges,
     commits: impl Iterator<Item = Operation>,
 ) -> Vec<Operation> {
     let mut is_unfunded = |operation: &Operation| {
-        let deltas = collect_deltas(&operation.body);
+        let deltas = changes.collect_commit_deltas(operation).sides;
         let exceeds_margin = |delta: &Delta| {
             margins
                 .get(&(delta.account, delta.side))

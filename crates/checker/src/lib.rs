@@ -5,21 +5,26 @@
 //! shares no rule with the executor: it decides nothing, and only tests whether the reported
 //! outcomes are consistent with the limits.
 //!
-//! The history must contain every operation that changed the ledger after its opening state.
+//! The history must contain every operation that changed the ledger after its opening state,
+//! including expiries, and a lookup of each earlier payment that it settles.
 //! If a file is incomplete, only contradictions between recorded replies count as violations.
 //! The order of events is irrelevant. An operation without a known outcome never causes a false
 //! violation: the accounts that it names are excluded from the replay, and counted in the report.
 
 mod account;
+mod deltas;
 mod event;
+mod families;
 mod file;
 mod funding;
 mod outcomes;
+mod parents;
 mod periods;
 mod reads;
 mod refusals;
 mod replay;
 mod report;
+mod settlements;
 mod sweeps;
 
 use std::path::PathBuf;
@@ -31,6 +36,7 @@ pub use file::{HISTORY_VERSION, HistoryError, HistoryWriter, read_history_file};
 pub use report::{CheckReport, Violation, ViolationKind};
 
 use outcomes::OutcomeLog;
+use parents::Parent;
 use periods::BlockTimes;
 use reads::ReadLog;
 use replay::Ledger;
@@ -59,12 +65,14 @@ struct Checker {
     /// Each rules version with its first block.
     activations: Vec<(u16, BlockNumber)>,
     times: BlockTimes,
+    /// The first and last block of each, and the maximum delay in microseconds.
+    expiry_bounds: Vec<([BlockNumber; 2], u64)>,
     report: CheckReport,
 }
 
 impl Checker {
     fn add_event(&mut self, event: HistoryEvent) {
-        let Self { outcomes, reads, activations, times, report } = self;
+        let Self { outcomes, reads, activations, times, expiry_bounds, report } = self;
         report.event_count += 1;
         match event {
             HistoryEvent::Submission { operation, result } => {
@@ -89,21 +97,25 @@ impl Checker {
             HistoryEvent::BlockTime { block, timestamp_micros } => {
                 times.insert_time(block, timestamp_micros)
             }
+            HistoryEvent::ExpiryBound { first_block, last_block, max_delay_micros } => {
+                expiry_bounds.push(([first_block, last_block], max_delay_micros))
+            }
             HistoryEvent::RecordingEnd => {}
         }
     }
 
     fn create_report(self) -> CheckReport {
-        let Self { outcomes, mut reads, activations, times, mut report } = self;
+        let Self { mut outcomes, mut reads, activations, times, expiry_bounds, mut report } = self;
         let opening_block = reads.get_opening_block();
         let resolution = outcomes.resolve_outcomes(opening_block, &mut report);
-        report.unchecked_account_count = resolution.unchecked_accounts.len() as u64;
         let mut ledger = Ledger::new(
             opening_block.unwrap_or_default(),
             reads.take_opening_accounts(),
             resolution.unchecked_accounts,
+            resolution.parents,
             times,
         );
+        report.unchecked_account_count = ledger.unchecked_accounts.len() as u64;
         for decisions in resolution.decisions.chunk_by(|left, right| left.block == right.block) {
             let block = decisions[0].block;
             reads.check_reads_before(Some(block), &mut ledger, &mut report);
@@ -115,6 +127,11 @@ impl Checker {
             ledger.replay_block(block, has_netting, decisions.iter().map(get_entry), &mut report);
         }
         reads.check_reads_before(None, &mut ledger, &mut report);
+        for (blocks, max_delay_micros) in expiry_bounds {
+            let is_checked = |hold: &Parent| !ledger.is_unchecked(hold.remainders[0].refund.from);
+            let Ledger { parents, times, .. } = &ledger;
+            parents.check_expiry_delays(blocks, max_delay_micros, times, is_checked, &mut report);
+        }
         report
     }
 }

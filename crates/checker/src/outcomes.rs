@@ -1,13 +1,15 @@
 //! Reduces all submissions and lookups of each ID to one content and one outcome (P1, P3).
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use mergeledger_types::{
     AccountId, BlockNumber, Body, Operation, OperationTable, Outcome, PaymentId, Refusal,
-    RefusalReason, StoredOperation,
+    RefusalReason, SettlementAction, StoredOperation,
 };
 
 use crate::ViolationKind::{ConflictingOutcomes, LostOutcome, PhantomOutcome, WrongIdConflict};
-use crate::account::collect_deltas;
+use crate::deltas::Deltas;
+use crate::families::Families;
+use crate::settlements::{Parents, SettlementRecord};
 use crate::{CheckReport, SubmissionResult};
 
 /// `evidence[i]` is about `operations[i]`.
@@ -15,12 +17,18 @@ use crate::{CheckReport, SubmissionResult};
 pub struct OutcomeLog {
     operations: OperationTable,
     evidence: Vec<Evidence>,
+    settlement_records: HashMap<PaymentId, SettlementRecord>,
+    /// Each ID that a settlement names.
+    parent_ids: HashSet<PaymentId>,
+    families: Families,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Evidence {
     Decided(Outcome),
     IdConflict,
+    /// A settlement's refusal that leaves no record.
+    Unused(Outcome),
     Unknown,
     Found(Outcome),
     NotFound { min_block: BlockNumber },
@@ -30,7 +38,7 @@ enum Evidence {
 pub struct Decision {
     pub block: BlockNumber,
     pub refusal: Option<Refusal>,
-    /// Present exactly for a committed sweep.
+    /// Present exactly for a committed sweep or settlement.
     pub amount: Option<u64>,
     pub index: usize,
 }
@@ -40,6 +48,7 @@ pub struct Resolution {
     /// The decisions to replay, sorted by block, and then by index for memory locality.
     pub decisions: Vec<Decision>,
     pub unchecked_accounts: HashSet<AccountId>,
+    pub parents: Parents,
 }
 
 struct Record {
@@ -64,6 +73,7 @@ impl OutcomeLog {
             }
             (SubmissionResult::Decided(outcome), _) => match get_reason(outcome) {
                 Some(RefusalReason::IdConflict) => Evidence::IdConflict,
+                Some(reason) if reason.leaves_id_unused() => Evidence::Unused(outcome),
                 _ => Evidence::Decided(outcome),
             },
             (SubmissionResult::Unknown, _) => Evidence::Unknown,
@@ -84,13 +94,37 @@ impl OutcomeLog {
                 let message = format_args!("the lookup of {id} returned {stored:?}");
                 return report.add_violation(PhantomOutcome, message);
             }
-            Some(stored) => (stored.operation.body, Evidence::Found(stored.outcome)),
+            Some(stored) => {
+                self.add_settlement_record(&stored, report);
+                (stored.operation.body, Evidence::Found(stored.outcome))
+            }
             None => (Body::Cancel, Evidence::NotFound { min_block }),
         };
         self.add_evidence(Operation { id, body }, evidence);
     }
 
-    fn add_evidence(&mut self, operation: Operation, evidence: Evidence) {
+    fn add_settlement_record(&mut self, stored: &StoredOperation, report: &mut CheckReport) {
+        let Operation { id, body: Body::Settlement(settlement) } = &stored.operation else { return };
+        let data = settlement.get_caller_data();
+        let legs = stored.actual_legs.as_deref().unwrap_or_default().to_vec();
+        let record = SettlementRecord { legs, caller_data: (data.code, data.reference) };
+        if let Some(other) = self.settlement_records.get(id).filter(|other| **other != record) {
+            let message = format_args!("{id} has both {other:?} and {record:?}");
+            report.add_violation(ConflictingOutcomes, message);
+        }
+        self.settlement_records.insert(*id, record);
+    }
+
+    fn add_evidence(&mut self, mut operation: Operation, evidence: Evidence) {
+        // Equal requests get equal bodies.
+        if let Body::Settlement(settlement) = &mut operation.body {
+            (settlement.parent_state, settlement.legacy) = (None, None);
+            if let SettlementAction::Refund(portions) = &mut settlement.action {
+                portions.sort_unstable();
+            }
+            self.parent_ids.insert(settlement.parent);
+            self.families.add_settlement(operation.id, settlement.parent);
+        }
         self.operations.push_operation(operation);
         self.evidence.push(evidence);
     }
@@ -102,14 +136,16 @@ impl OutcomeLog {
     /// Outcomes up to `opening_block` are part of the opening state, so they need no submission
     /// and are not replayed.
     pub fn resolve_outcomes(
-        &self,
+        &mut self,
         opening_block: Option<BlockNumber>,
         report: &mut CheckReport,
     ) -> Resolution {
         let mut order: Vec<_> =
             self.operations.get_rows().iter().map(|row| row.id).zip(0..).collect();
         order.sort_unstable();
-        let mut resolver = Resolver { opening_block, resolution: Resolution::default(), report };
+        let mut resolution = Resolution::default();
+        resolution.parents.outcome_blocks = self.parent_ids.iter().map(|&id| (id, None)).collect();
+        let mut resolver = Resolver { opening_block, resolution, undecided: Vec::new(), report };
         let mut records = Vec::new();
         for group in order.chunk_by(|left, right| left.0 == right.0) {
             records.clear();
@@ -120,25 +156,76 @@ impl OutcomeLog {
             }));
             resolver.resolve_id(group[0].0, &records);
         }
-        resolver
-            .resolution
-            .decisions
-            .sort_unstable_by_key(|decision| (decision.block, decision.index));
-        resolver.resolution
+        let Resolver { mut resolution, undecided, .. } = resolver;
+        resolution.parents.records = std::mem::take(&mut self.settlement_records);
+        self.exclude_families(&undecided, opening_block, &mut resolution, report);
+        resolution.decisions.sort_unstable_by_key(|decision| (decision.block, decision.index));
+        resolution
     }
+
+    fn exclude_families(
+        &mut self,
+        undecided: &[Undecided],
+        opening_block: Option<BlockNumber>,
+        resolution: &mut Resolution,
+        report: &mut CheckReport,
+    ) {
+        let Resolution { decisions, unchecked_accounts, parents } = resolution;
+        for &Undecided { id, parent } in undecided {
+            // If the parent is undecided too, that excludes the family.
+            let may_commit = parent.is_none_or(|parent| parents.outcome_blocks[&parent].is_some());
+            report.unresolved_count += u64::from(may_commit);
+            if may_commit && (parent.is_some() || parents.outcome_blocks.contains_key(&id)) {
+                self.families.exclude_family(id);
+            }
+        }
+        for (&id, &block) in &parents.outcome_blocks {
+            if opening_block.is_some() && block <= opening_block {
+                self.families.exclude_family(id);
+            }
+        }
+        if !self.families.has_unchecked_family() {
+            return;
+        }
+        let rows = self.operations.get_rows();
+        for index in (0..rows.len()).filter(|&index| self.families.is_unchecked(rows[index].id)) {
+            unchecked_accounts.extend(list_named_accounts(&self.get_operation(index).body));
+            let legs = parents.records.get(&rows[index].id).into_iter().flat_map(|it| &it.legs);
+            unchecked_accounts.extend(legs.flat_map(|leg| [leg.from, leg.to]));
+        }
+        decisions.retain(|decision| !self.families.is_unchecked(rows[decision.index].id));
+    }
+}
+
+/// An ID whose outcome or content the history does not determine.
+struct Undecided {
+    id: PaymentId,
+    /// That of a settlement.
+    parent: Option<PaymentId>,
 }
 
 struct Resolver<'a> {
     opening_block: Option<BlockNumber>,
     resolution: Resolution,
+    undecided: Vec<Undecided>,
     report: &'a mut CheckReport,
 }
 
 impl Resolver<'_> {
     fn resolve_id(&mut self, id: PaymentId, records: &[Record]) {
+        for record in records {
+            if let Evidence::Unused(outcome) = record.evidence
+                && Some(outcome.get_block()) > self.opening_block
+            {
+                self.add_decision(record, outcome);
+            }
+        }
         let Some(outcome) = records.iter().find_map(Record::get_outcome) else {
             return self.resolve_without_outcome(id, records);
         };
+        if let Some(block) = self.resolution.parents.outcome_blocks.get_mut(&id) {
+            *block = Some(outcome.get_block());
+        }
         self.check_outcome_is_final(id, outcome, records);
         let reason = get_reason(outcome);
         self.report.committed_count += u64::from(reason.is_none());
@@ -151,27 +238,29 @@ impl Resolver<'_> {
         let contents = self.find_possible_contents(id, records);
         match contents[..] {
             _ if !is_replayed => {}
-            [content] if records.iter().any(|record| record.is_submission_of(&content.body)) => {
-                let (block, refusal) = (outcome.get_block(), outcome.get_refusal());
-                let amount = outcome.get_amount();
-                if amount.is_some() != (refusal.is_none() && matches!(content.body, Body::Sweep(_)))
-                {
+            [content]
+                if content.is_expiry()
+                    || records.iter().any(|record| record.is_submission_of(&content.body)) =>
+            {
+                let has_amount = matches!(content.body, Body::Sweep(_) | Body::Settlement(_));
+                if outcome.get_amount().is_some() != (reason.is_none() && has_amount) {
                     let message = format_args!("{id} ({:?}) has {outcome:?}", content.body);
                     self.report.add_violation(PhantomOutcome, message);
                 }
-                self.resolution.decisions.push(Decision {
-                    block,
-                    refusal,
-                    amount,
-                    index: content.index,
-                });
+                self.add_decision(content, outcome);
             }
             [] | [_] => {
                 let message = format_args!("{id} has {outcome:?}, but no matching submission");
                 self.report.add_violation(PhantomOutcome, message);
             }
-            _ => self.exclude_accounts(&contents),
+            _ => self.exclude_accounts(id, &contents),
         }
+    }
+
+    fn add_decision(&mut self, &Record { index, .. }: &Record, outcome: Outcome) {
+        let (block, refusal) = (outcome.get_block(), outcome.get_refusal());
+        let decision = Decision { block, refusal, amount: outcome.get_amount(), index };
+        self.resolution.decisions.push(decision);
     }
 
     fn resolve_without_outcome(&mut self, id: PaymentId, records: &[Record]) {
@@ -181,8 +270,10 @@ impl Resolver<'_> {
         {
             let message = format_args!("every content of {id} was refused with id_conflict");
             self.report.add_violation(WrongIdConflict, message);
-        } else if has_evidence(Evidence::Unknown) {
-            self.exclude_accounts(&contents);
+        } else if has_evidence(Evidence::Unknown) && !contents.is_empty() {
+            self.exclude_accounts(id, &contents);
+        } else if has_evidence(Evidence::Unknown) && !id.is_settlement() {
+            self.report.unresolved_count += 1;
         }
     }
 
@@ -193,6 +284,15 @@ impl Resolver<'_> {
             self.report.add_violation(ConflictingOutcomes, message);
         }
         for record in records {
+            // An earlier request in the same block may have left the ID unused.
+            if let Evidence::Unused(other) = record.evidence
+                && (other.get_block() > outcome.get_block()
+                    || other.get_block() == outcome.get_block()
+                        && records.iter().any(|it| it.get_outcome().is_some() && it.body == record.body))
+            {
+                let message = format_args!("{id} has {outcome:?}, but a repeat got {other:?}");
+                self.report.add_violation(ConflictingOutcomes, message);
+            }
             if let Evidence::NotFound { min_block } = record.evidence
                 && outcome.get_block() <= min_block
             {
@@ -247,7 +347,16 @@ impl Resolver<'_> {
             return vec![first];
         }
         let mut contents: Vec<&Record> = Vec::new();
-        for record in candidates.filter(|record| !has_conflict(&record.body)) {
+        // Only a missing parent can change so that a refused settlement commits.
+        let is_finally_refused = |body: &Body| {
+            records.iter().any(|other| {
+                matches!(other.evidence, Evidence::Unused(outcome)
+                    if get_reason(outcome) != Some(RefusalReason::PaymentNotFound))
+                    && other.body == *body
+            })
+        };
+        let candidates = candidates.filter(|record| record.evidence == Evidence::Unknown);
+        for record in candidates.filter(|it| !has_conflict(&it.body) && !is_finally_refused(&it.body)) {
             if contents.iter().all(|content| content.body != record.body) {
                 contents.push(record);
             }
@@ -255,17 +364,32 @@ impl Resolver<'_> {
         contents
     }
 
-    fn exclude_accounts(&mut self, contents: &[&Record]) {
-        self.report.unresolved_count += 1;
-        let accounts = &mut self.resolution.unchecked_accounts;
-        for Record { body, .. } in contents {
-            accounts.extend(body.get_created_account().map(|account| account.id));
-            if let Body::UpdateAccount { account, .. } = body {
-                accounts.insert(*account);
-            }
-            accounts.extend(collect_deltas(body).iter().map(|delta| delta.account));
-        }
+    fn exclude_accounts(&mut self, id: PaymentId, contents: &[&Record]) {
+        let parent = match &contents[0].body {
+            Body::Settlement(settlement) => Some(settlement.parent),
+            _ => None,
+        };
+        self.undecided.push(Undecided { id, parent });
+        let accounts = contents.iter().flat_map(|content| list_named_accounts(&content.body));
+        self.resolution.unchecked_accounts.extend(accounts.filter(|_| parent.is_none()));
     }
+}
+
+fn list_named_accounts(body: &Body) -> Vec<AccountId> {
+    let deltas = Deltas::from_request(body).sides;
+    let mut accounts = Vec::from_iter(deltas.iter().map(|delta| delta.account));
+    accounts.extend(body.get_created_account().map(|account| account.id));
+    match body {
+        Body::UpdateAccount { account, .. } => accounts.push(*account),
+        Body::Hold(hold) => accounts.extend(hold.to),
+        Body::Settlement(settlement) => {
+            if let SettlementAction::Capture { to, extra_legs, .. } = &settlement.action {
+                accounts.extend(extra_legs.iter().flat_map(|leg| [leg.from, leg.to]).chain(*to));
+            }
+        }
+        _ => {}
+    }
+    accounts
 }
 
 impl Record {
@@ -274,6 +398,10 @@ impl Record {
             Evidence::Decided(outcome) | Evidence::Found(outcome) => Some(outcome),
             _ => None,
         }
+    }
+
+    fn is_expiry(&self) -> bool {
+        matches!(&self.body, Body::Settlement(it) if it.action == SettlementAction::Expire)
     }
 
     fn is_submission_of(&self, body: &Body) -> bool {

@@ -6,7 +6,6 @@ use mergeledger_types::{Account, AccountId, BlockNumber};
 
 use crate::CheckReport;
 use crate::ViolationKind::{LimitBroken, StaleRead, SupplyMismatch, WrongRead};
-use crate::account::AccountState;
 use crate::replay::Ledger;
 
 #[derive(Default)]
@@ -125,7 +124,8 @@ fn check_account(
     report: &mut CheckReport,
 ) {
     if let Some(account) = actual
-        && !(account.limits.floor..=account.limits.ceiling).contains(&account.balance)
+        && (i128::from(account.balance) - i128::from(account.held) < account.limits.floor.into()
+            || account.balance > account.limits.ceiling)
     {
         report.add_violation(
             LimitBroken,
@@ -141,7 +141,7 @@ fn check_account(
         (None, None) => {}
         // The read reveals the order of concurrent updates.
         (Some(state), Some(account)) if state.matches_account(&account, time) => {
-            *state = AccountState::new(account, time)
+            state.adopt_read(&account, time)
         }
         (expected, _) => {
             let message = format_args!(

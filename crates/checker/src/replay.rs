@@ -9,10 +9,12 @@ use mergeledger_types::{
 
 use crate::CheckReport;
 use crate::ViolationKind::LimitBroken;
-use crate::account::{AccountState, Allowance, Delta, Side, collect_deltas};
+use crate::account::AccountState;
+use crate::deltas::{Delta, Deltas, HeldAmounts, Side};
 use crate::funding::check_funding;
-use crate::periods::{BlockTime, BlockTimes};
+use crate::periods::{BlockTime, BlockTimes, Unit, UsageState};
 use crate::refusals::check_refusal;
+use crate::settlements::{Commit, Parents, SettledBlock};
 use crate::sweeps::check_sweeps;
 
 #[derive(Default)]
@@ -22,6 +24,7 @@ pub struct Ledger {
     pub unchecked_accounts: HashSet<AccountId>,
     /// Assets that have an account, and so are known to be registered.
     pub assets: HashSet<AssetId>,
+    pub parents: Parents,
     pub times: BlockTimes,
 }
 
@@ -34,6 +37,8 @@ pub struct BlockChanges {
     pub has_netting: Option<bool>,
     pub created_accounts: HashSet<AccountId>,
     pub used_amounts: HashMap<(AccountId, Side), UsedAmounts>,
+    pub held_amounts: HashMap<AccountId, HeldAmounts>,
+    pub settled: SettledBlock,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,11 +46,33 @@ pub struct UsedAmounts {
     pub gross: i128,
     /// The sum of the deltas' net amounts.
     pub net: i128,
+    pub period_amount: i128,
+    pub period_count: i128,
 }
 
 impl BlockChanges {
     pub fn get_used_amounts(&self, account: AccountId, side: Side) -> UsedAmounts {
         self.used_amounts.get(&(account, side)).copied().unwrap_or_default()
+    }
+
+    pub fn get_held_amounts(&self, account: AccountId) -> HeldAmounts {
+        self.held_amounts.get(&account).copied().unwrap_or_default()
+    }
+
+    /// Returns how much the block's commits, without its sweeps, widen the distance to the floor or the ceiling.
+    pub fn compute_margin_change(&self, account: AccountId, side: Side) -> i128 {
+        let held = self.get_held_amounts(account);
+        let kept_amount = if side == Side::Credit { held.placed } else { 0 };
+        self.get_used_amounts(account, side.get_opposite()).gross - kept_amount
+            + held.get_freed_amount(side)
+            - self.get_used_amounts(account, side).gross
+    }
+
+    pub fn collect_commit_deltas(&self, operation: &Operation) -> Deltas {
+        match operation.body {
+            Body::Settlement(_) => self.settled.deltas.get(&operation.id).cloned().unwrap_or_default(),
+            _ => Deltas::from_request(&operation.body),
+        }
     }
 }
 
@@ -54,11 +81,16 @@ impl Ledger {
         opening_block: BlockNumber,
         opening_accounts: impl Iterator<Item = Account>,
         unchecked_accounts: HashSet<AccountId>,
+        parents: Parents,
         times: BlockTimes,
     ) -> Self {
         let time = times.find_time(opening_block);
-        let mut ledger = Self { unchecked_accounts, times, ..Self::default() };
+        let mut ledger = Self { unchecked_accounts, parents, times, ..Self::default() };
         for account in opening_accounts {
+            // The history lacks the holds.
+            if account.held > 0 {
+                ledger.unchecked_accounts.insert(account.id);
+            }
             ledger.insert_account(account, time);
         }
         ledger
@@ -89,17 +121,15 @@ impl Ledger {
             outcomes.clone().filter(|outcome| outcome.1.is_none()).map(|outcome| outcome.0);
         // Creations and updates govern the payments of their own block.
         self.apply_account_operations(commits.clone(), &mut changes, report);
+        let settlements = outcomes.clone().filter_map(|(operation, refusal, amount)| {
+            let Body::Settlement(settlement) = operation.body else { return None };
+            refusal.is_none().then_some(Commit { id: operation.id, settlement, amount })
+        });
+        changes.settled = self.parents.apply_settlements(settlements, time, report);
+        self.visit_releases(&changes, UsageState::begin_release);
         for operation in commits.clone() {
-            for delta in collect_deltas(&operation.body) {
-                if !self.stage_delta(delta, &mut changes) {
-                    let (id, state) = (operation.id, self.accounts.get(&delta.account));
-                    let total = changes.get_used_amounts(delta.account, delta.side).gross;
-                    let message = format_args!(
-                        "block {block} committed {id} with {delta:?}, for a gross amount of {total} on {state:?}"
-                    );
-                    report.add_violation(LimitBroken, message);
-                }
-            }
+            self.stage_commit(&operation, &mut changes, report);
+            self.parents.add_payment(&operation, time, report);
         }
         if has_netting != Some(false) {
             check_funding(self, &changes, commits, report);
@@ -118,11 +148,51 @@ impl Ledger {
                 state.balance += if side == Side::Credit { amount } else { -amount };
             }
         }
-        for ((account, side), UsedAmounts { gross: amount, .. }) in changes.used_amounts {
-            if let Some(state) = self.accounts.get_mut(&account) {
-                state.balance += if side == Side::Credit { amount } else { -amount };
-                state.add_usage(side, amount, time);
+        self.visit_releases(&changes, UsageState::finish_release);
+        self.apply_changes(changes);
+    }
+
+    fn stage_commit(&self, operation: &Operation, changes: &mut BlockChanges, report: &mut CheckReport) {
+        let Deltas { sides, held, .. } = changes.collect_commit_deltas(operation);
+        if let Some((account, amounts)) = held {
+            changes.held_amounts.entry(account).or_default().add_amounts(amounts);
+        }
+        for delta in sides {
+            if !self.stage_delta(delta, changes) {
+                let (block, id, state) = (changes.block, operation.id, self.accounts.get(&delta.account));
+                let total = changes.get_used_amounts(delta.account, delta.side);
+                let message = format_args!(
+                    "block {block} committed {id} with {delta:?}, for a total of {total:?} on {state:?}"
+                );
+                report.add_violation(LimitBroken, message);
             }
+        }
+    }
+
+    /// Calls `visit` with each released amount and the block of its hold.
+    fn visit_releases(&mut self, changes: &BlockChanges, visit: fn(&mut UsageState, i128, BlockNumber)) {
+        for deltas in changes.settled.deltas.values() {
+            if let Some(((account, amounts), hold_block)) = deltas.held.zip(deltas.hold_block)
+                && let Some(state) = self.accounts.get_mut(&account)
+                && let Some(usage) = state.advance_usage(changes.time)
+            {
+                visit(usage, amounts.released, hold_block);
+            }
+        }
+    }
+
+    fn apply_changes(&mut self, changes: BlockChanges) {
+        for ((account, side), used) in changes.used_amounts {
+            let Some(state) = self.accounts.get_mut(&account) else { continue };
+            state.balance += if side == Side::Credit { used.gross } else { -used.gross };
+            if let Some(usage) = state.advance_usage(changes.time) {
+                usage.add_usage(side, used.period_amount, used.period_count);
+            }
+        }
+        for (account, HeldAmounts { placed, captured, released }) in changes.held_amounts {
+            let Some(state) = self.accounts.get_mut(&account) else { continue };
+            state.balance += placed - captured;
+            state.held += placed - captured - released;
         }
     }
 
@@ -152,7 +222,7 @@ impl Ledger {
         }
         for (account, patches) in updates {
             match self.accounts.get_mut(&account) {
-                Some(state) if patches.iter().all(|patch| admits_balance(patch, state.balance)) => {
+                Some(state) if patches.iter().all(|patch| state.admits_patch(patch)) => {
                     state.apply_patches(&patches, changes.time);
                 }
                 state => {
@@ -171,20 +241,18 @@ impl Ledger {
         let total = changes.used_amounts.entry((delta.account, delta.side)).or_default();
         total.gross += delta.amount;
         total.net += delta.net_amount;
+        total.period_amount += delta.period_amount;
+        total.period_count += i128::from(delta.period_amount > 0);
         let Some(state) = self.accounts.get(&delta.account) else {
             return self.is_unchecked(delta.account);
         };
-        let allowance = Allowance::new(state.balance, &state.loosest, delta.side);
+        let allowance = state.compute_allowance(&state.loosest, delta.side);
+        let get_remainder = |unit| state.compute_period_remainder(delta.side, unit, changes.time).max;
         state.asset == delta.asset
             && !allowance.is_frozen
             && total.gross <= allowance.cap
-            && total.gross <= state.compute_period_remainder(delta.side, changes.time).max
+            && total.period_amount <= get_remainder(Unit::Amount)
+            && total.period_count <= get_remainder(Unit::Count)
             && (changes.has_netting != Some(false) || total.gross <= allowance.balance_margin)
     }
-}
-
-/// The fields that `patch` keeps admit the balance already.
-pub fn admits_balance(patch: &LimitsPatch, balance: i128) -> bool {
-    patch.floor.is_none_or(|floor| i128::from(floor) <= balance)
-        && patch.ceiling.is_none_or(|ceiling| balance <= i128::from(ceiling))
 }

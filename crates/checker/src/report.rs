@@ -16,7 +16,8 @@ pub struct CheckReport {
     pub contended_count: u64,
     /// IDs whose outcome or content the history does not determine.
     pub unresolved_count: u64,
-    /// Accounts that an unresolved ID may have changed. Their state is not replayed.
+    /// Accounts that an unresolved ID may have changed, or a settlement of a payment from before the
+    /// opening state. Their state is not replayed.
     pub unchecked_account_count: u64,
     pub block_count: u64,
     /// Accounts in reads and scans that were compared with the replayed state.
@@ -62,6 +63,16 @@ pub enum ViolationKind {
     WrongRefusalReason,
     /// A sweep moved less than its block left for it.
     ShortSweep,
+    /// A committed settlement exceeds its parent's remainder or count limit, or its parent does not take it.
+    ParentExceeded,
+    /// A settlement has other legs, or another code or reference, than its request and its parent imply.
+    WrongSettlement,
+    /// A capture committed at or after the expiry of its hold.
+    LateCapture,
+    /// A hold was released as expired before its expiry.
+    EarlyExpiry,
+    /// A hold stayed open for too long after its expiry.
+    LateExpiry,
 }
 
 impl ViolationKind {
@@ -73,12 +84,12 @@ impl ViolationKind {
     pub fn get_promise(self) -> &'static str {
         match self {
             Self::LostOutcome => "P1",
-            Self::LimitBroken | Self::SupplyMismatch => "P2",
+            Self::LimitBroken | Self::SupplyMismatch | Self::ParentExceeded | Self::WrongSettlement | Self::LateCapture | Self::EarlyExpiry => "P2",
             Self::ConflictingOutcomes => "P3/P5",
             Self::WrongIdConflict | Self::PhantomOutcome => "P3",
             Self::StaleRead => "P4",
             Self::WrongRead => "P1/P4/P5",
-            Self::UnjustifiedRefusal | Self::WrongRefusalReason | Self::ShortSweep => "P6",
+            Self::UnjustifiedRefusal | Self::WrongRefusalReason | Self::ShortSweep | Self::LateExpiry => "P6",
         }
     }
 }

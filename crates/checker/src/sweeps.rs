@@ -6,7 +6,8 @@ use mergeledger_types::{AccountId, MAX_AMOUNT, PaymentId, Sweep};
 
 use crate::CheckReport;
 use crate::ViolationKind::{LimitBroken, ShortSweep};
-use crate::account::{Allowance, Side};
+use crate::account::Allowance;
+use crate::deltas::Side;
 use crate::replay::{BlockChanges, Ledger};
 
 pub type SweptAmounts = HashMap<(AccountId, Side), i128>;
@@ -79,15 +80,21 @@ fn compute_remainders(
 ) -> Option<Remainders> {
     let account = if side == Side::Debit { sweep.from } else { sweep.to };
     let state = ledger.accounts.get(&account)?;
-    let get_used_amount = |side| changes.get_used_amounts(account, side).gross;
-    let balance = state.balance + get_used_amount(Side::Credit) - get_used_amount(Side::Debit);
-    let keep_margin =
-        if side == Side::Debit { balance - i128::from(sweep.keep) } else { i128::MAX };
-    let [loosest, strictest] = [&state.loosest, &state.strictest].map(|limits| {
-        let Allowance { is_frozen, balance_margin, cap, .. } =
-            Allowance::new(balance, limits, side);
-        let allowance = balance_margin.min(keep_margin).min(cap - get_used_amount(side));
+    let margin_change = changes.compute_margin_change(account, side);
+    let keep_margin = match side {
+        Side::Debit => state.balance - state.held + margin_change - i128::from(sweep.keep),
+        Side::Credit => i128::MAX,
+    };
+    let compute_remainder = |limits, unused_amount| {
+        let Allowance { is_frozen, balance_margin, cap } = state.compute_allowance(limits, side);
+        let margin = (balance_margin + margin_change).min(keep_margin) - unused_amount;
+        let allowance = margin.min(cap - changes.get_used_amounts(account, side).gross);
         (state.asset == sweep.asset && !is_frozen).then(|| allowance - swept[&(account, side)])
-    });
-    Some(Remainders { loosest, strictest })
+    };
+    // A sweep may leave what the captures and releases of its block have freed.
+    let freed_amount = changes.get_held_amounts(account).get_freed_amount(side);
+    Some(Remainders {
+        loosest: compute_remainder(&state.loosest, 0),
+        strictest: compute_remainder(&state.strictest, freed_amount),
+    })
 }
