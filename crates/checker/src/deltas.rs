@@ -56,7 +56,9 @@ impl Deltas {
     pub fn from_request(body: &Body) -> Self {
         let mut deltas = Self::default();
         match *body {
-            Body::Transfer { ref legs, .. } => legs.iter().for_each(|&leg| deltas.add_leg(leg, true)),
+            Body::Transfer { ref legs, .. } => {
+                legs.iter().for_each(|&leg| deltas.add_leg(leg, true))
+            }
             Body::Mint(SupplyChange { account, asset, amount, .. }) => {
                 deltas.add_amount((account, Side::Credit, asset), amount, true)
             }
@@ -71,7 +73,6 @@ impl Deltas {
                 deltas.held = Some((hold.from, amounts));
             }
             Body::Settlement(_)
-            | Body::ExpireHolds
             | Body::CreateAccount { .. }
             | Body::OpenAccount(_)
             | Body::UpdateAccount { .. }

@@ -1,7 +1,7 @@
 //! The events of a history. Each is self-contained, so histories merge by concatenation.
 
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, Operation, Outcome, PaymentId, StoredOperation,
+    Account, AccountId, BlockNumber, Operation, Outcome, ParentState, PaymentId, StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,13 @@ pub enum HistoryEvent {
     /// The answer of a payment lookup. A stored operation also resolves an unknown outcome.
     /// Each expiry needs one, because no client submits it.
     Lookup { min_block: BlockNumber, id: PaymentId, stored: Option<StoredOperation> },
+    /// The remainders of a payment at `block`. `state` is `None` if it cannot be settled.
+    ParentRead {
+        min_block: BlockNumber,
+        block: BlockNumber,
+        id: PaymentId,
+        state: Option<ParentState>,
+    },
     /// Part of a full scan, for a history that does not start from the empty ledger. The replay
     /// starts from the pages with the lowest block; any others are checked as scan pages.
     OpeningPage { block: BlockNumber, accounts: Vec<Account> },

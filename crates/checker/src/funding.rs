@@ -34,7 +34,7 @@ pub fn check_funding(
     for &((account, side), margin) in &margins {
         let amount = -changes.compute_margin_change(account, side);
         if amount > margin {
-            let state = ledger.accounts[&account];
+            let state = &ledger.accounts[&account];
             let message = format_args!(
                 "block {block} committed a net {side:?} of {amount} on account {account}, which is {state:?}"
             );

@@ -84,6 +84,10 @@ impl Checker {
             HistoryEvent::Read { min_block, block, ids, accounts } => {
                 reads.add_read(min_block, block, ids, accounts, report);
             }
+            HistoryEvent::ParentRead { min_block, block, id, state } => {
+                outcomes.add_parent(id);
+                reads.add_parent_read(min_block, block, id, state, report);
+            }
             HistoryEvent::OpeningPage { block, accounts } => {
                 reads.add_opening_page(block, accounts)
             }

@@ -18,7 +18,7 @@ pub struct OutcomeLog {
     operations: OperationTable,
     evidence: Vec<Evidence>,
     settlement_records: HashMap<PaymentId, SettlementRecord>,
-    /// Each ID that a settlement names.
+    /// Each ID that a settlement or a read of remainders names.
     parent_ids: HashSet<PaymentId>,
     families: Families,
 }
@@ -31,7 +31,9 @@ enum Evidence {
     Unused(Outcome),
     Unknown,
     Found(Outcome),
-    NotFound { min_block: BlockNumber },
+    NotFound {
+        min_block: BlockNumber,
+    },
 }
 
 /// The content (an index into the log) and the outcome of one ID.
@@ -64,7 +66,7 @@ impl OutcomeLog {
         result: SubmissionResult,
         report: &mut CheckReport,
     ) {
-        let evidence = match (result, operation.body.validate()) {
+        let evidence = match (result, operation.validate()) {
             (SubmissionResult::Rejected, _) | (SubmissionResult::Unknown, Err(_)) => return,
             (SubmissionResult::Decided(outcome), Err(error)) => {
                 let id = operation.id;
@@ -104,7 +106,9 @@ impl OutcomeLog {
     }
 
     fn add_settlement_record(&mut self, stored: &StoredOperation, report: &mut CheckReport) {
-        let Operation { id, body: Body::Settlement(settlement) } = &stored.operation else { return };
+        let Operation { id, body: Body::Settlement(settlement) } = &stored.operation else {
+            return;
+        };
         let data = settlement.get_caller_data();
         let legs = stored.actual_legs.as_deref().unwrap_or_default().to_vec();
         let record = SettlementRecord { legs, caller_data: (data.code, data.reference) };
@@ -122,11 +126,16 @@ impl OutcomeLog {
             if let SettlementAction::Refund(portions) = &mut settlement.action {
                 portions.sort_unstable();
             }
-            self.parent_ids.insert(settlement.parent);
+            self.add_parent(settlement.parent);
             self.families.add_settlement(operation.id, settlement.parent);
         }
         self.operations.push_operation(operation);
         self.evidence.push(evidence);
+    }
+
+    /// Makes the replay keep the remainders of `id`.
+    pub fn add_parent(&mut self, id: PaymentId) {
+        self.parent_ids.insert(id);
     }
 
     pub fn get_operation(&self, index: usize) -> Operation {
@@ -159,6 +168,7 @@ impl OutcomeLog {
         let Resolver { mut resolution, undecided, .. } = resolver;
         resolution.parents.records = std::mem::take(&mut self.settlement_records);
         self.exclude_families(&undecided, opening_block, &mut resolution, report);
+        resolution.parents.families = std::mem::take(&mut self.families);
         resolution.decisions.sort_unstable_by_key(|decision| (decision.block, decision.index));
         resolution
     }
@@ -288,7 +298,9 @@ impl Resolver<'_> {
             if let Evidence::Unused(other) = record.evidence
                 && (other.get_block() > outcome.get_block()
                     || other.get_block() == outcome.get_block()
-                        && records.iter().any(|it| it.get_outcome().is_some() && it.body == record.body))
+                        && records
+                            .iter()
+                            .any(|it| it.get_outcome().is_some() && it.body == record.body))
             {
                 let message = format_args!("{id} has {outcome:?}, but a repeat got {other:?}");
                 self.report.add_violation(ConflictingOutcomes, message);
@@ -356,7 +368,9 @@ impl Resolver<'_> {
             })
         };
         let candidates = candidates.filter(|record| record.evidence == Evidence::Unknown);
-        for record in candidates.filter(|it| !has_conflict(&it.body) && !is_finally_refused(&it.body)) {
+        for record in
+            candidates.filter(|it| !has_conflict(&it.body) && !is_finally_refused(&it.body))
+        {
             if contents.iter().all(|content| content.body != record.body) {
                 contents.push(record);
             }

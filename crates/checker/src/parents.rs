@@ -4,7 +4,8 @@ use mergeledger_types::RefusalReason::{
     self, ExceedsPayment, InvalidLeg, InvalidPayee, PaymentNotSettleable,
 };
 use mergeledger_types::{
-    AccountId, BlockNumber, Body, Expiry, Hold, Leg, LegPortion, Settlement, SettlementAction,
+    AccountId, BlockNumber, Body, Expiry, Hold, HoldStatus, Leg, LegPortion, ParentState,
+    Settlement, SettlementAction,
 };
 
 use crate::deltas::{Deltas, HeldAmounts, Side};
@@ -36,6 +37,7 @@ pub struct HoldTerms {
     pub expiry_micros: Bounds<u64>,
     /// The block that took the last of the remainder.
     pub closing_block: Option<BlockNumber>,
+    status: HoldStatus,
 }
 
 /// One leg of a settlement.
@@ -62,10 +64,18 @@ impl Parent {
             Body::Transfer { ref legs, code, reference, .. } => {
                 Some(Self::new(legs.iter().map(|&leg| (leg, leg.from)), (code, reference)))
             }
-            Body::Hold(Hold { from, to: payee, amount, asset, expiry, code, reference, .. }) => {
+            Body::Hold(Hold {
+                from, to: payee, amount, asset, expiry, code, reference, ..
+            }) => {
                 let refund = Leg { from, to: from, amount, asset };
                 let expiry_micros = compute_expiry(expiry, time);
-                let hold = HoldTerms { block: time.block, payee, expiry_micros, closing_block: None };
+                let hold = HoldTerms {
+                    block: time.block,
+                    payee,
+                    expiry_micros,
+                    closing_block: None,
+                    status: HoldStatus::Open,
+                };
                 Some(Self {
                     remainders: vec![Remainder { refund, is_refundable: true }],
                     hold: Some(hold),
@@ -150,7 +160,8 @@ impl Parent {
                 return Err(InvalidPayee);
             }
             (legs[0].leg.to, legs[0].kind) = (payee, LegKind::Capture(index));
-            let create_extra = |&leg: &Leg| SettledLeg { leg, payer: leg.from, kind: LegKind::Extra };
+            let create_extra =
+                |&leg: &Leg| SettledLeg { leg, payer: leg.from, kind: LegKind::Extra };
             legs.extend(extra_legs.iter().map(create_extra));
             let rest = get_remainder(index).saturating_sub(legs[0].leg.amount);
             if *release_remainder && rest > 0 {
@@ -168,12 +179,41 @@ impl Parent {
         indices.all(|index| next.remainders[index].refund.amount == 0)
     }
 
-    pub fn commit_legs(&mut self, legs: &[SettledLeg], block: BlockNumber) {
+    pub fn commit_legs(
+        &mut self,
+        action: &SettlementAction,
+        legs: &[SettledLeg],
+        block: BlockNumber,
+    ) {
         self.subtract_legs(legs);
         self.settlement_count += 1;
         if let Some(hold) = self.hold.as_mut().filter(|_| self.remainders[0].refund.amount == 0) {
             hold.closing_block = Some(block);
+            hold.status = match action {
+                SettlementAction::Capture { .. } => HoldStatus::Captured,
+                SettlementAction::Void | SettlementAction::Refund(_) => HoldStatus::Voided,
+                SettlementAction::Expire => HoldStatus::Expired,
+            };
         }
+    }
+
+    pub fn matches_read(&self, read: &ParentState) -> bool {
+        let refunds = read.legs.iter().map(|it| Leg {
+            from: it.source,
+            to: it.payer,
+            amount: it.remainder,
+            asset: it.asset,
+        });
+        refunds.eq(self.remainders.iter().map(|remainder| remainder.refund))
+            && (read.code, read.reference) == self.caller_data
+            && read.settlement_count as usize == self.settlement_count
+            && match (self.hold, read.hold) {
+                (Some(HoldTerms { payee, expiry_micros, status, .. }), Some(read)) => {
+                    (payee, status) == (read.to, read.status)
+                        && (expiry_micros.min..=expiry_micros.max).contains(&read.expires_at_micros)
+                }
+                (expected, read) => expected.is_none() && read.is_none(),
+            }
     }
 
     fn subtract_legs(&mut self, legs: &[SettledLeg]) {
@@ -216,8 +256,10 @@ impl SettledLeg {
 /// `time` is that of the hold's block.
 pub fn compute_expiry(expiry: Expiry, time: BlockTime) -> Bounds<u64> {
     let [min, max] = [time.unix_micros.min, time.unix_micros.max].map(|micros| match expiry {
-        Expiry::AfterSeconds(seconds) => micros.saturating_add(u64::from(seconds) * MICROS_PER_SECOND),
-        Expiry::AtMicros(micros) => micros,
+        Expiry::AfterSeconds(seconds) => {
+            micros.saturating_add(u64::from(seconds) * MICROS_PER_SECOND)
+        }
+        Expiry::AtMillis(millis) => millis.saturating_mul(1000),
     });
     Bounds { min, max }
 }

@@ -172,7 +172,8 @@ impl UsageState {
         let (old, new) = (self.date, time.find_local_date(&self.limits));
         for (counter, (_, period, _)) in self.counters.iter_mut().zip(COUNTERS) {
             let is_earlier = |old, new| period.find_first_day(old) < period.find_first_day(new);
-            let (is_possible, is_certain) = (is_earlier(old.min, new.max), is_earlier(old.max, new.min));
+            let (is_possible, is_certain) =
+                (is_earlier(old.min, new.max), is_earlier(old.max, new.min));
             counter.discard_usage(is_possible, is_certain, time.block);
         }
         self.date = Bounds { min: old.min.max(new.min), max: old.max.max(new.max) };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{Account, AccountId, BlockNumber};
+use mergeledger_types::{Account, AccountId, BlockNumber, ParentState, PaymentId};
 
 use crate::CheckReport;
 use crate::ViolationKind::{LimitBroken, StaleRead, SupplyMismatch, WrongRead};
@@ -20,6 +20,7 @@ struct BlockReads {
     opening_accounts: Vec<Account>,
     accounts: Vec<Account>,
     missing_accounts: Vec<AccountId>,
+    parents: Vec<(PaymentId, Option<ParentState>)>,
     /// The account count and the balance sum of each completed scan.
     scan_totals: Vec<(u64, i128)>,
 }
@@ -48,6 +49,18 @@ impl ReadLog {
                 None => reads.missing_accounts.push(id),
             }
         }
+    }
+
+    pub fn add_parent_read(
+        &mut self,
+        min_block: BlockNumber,
+        block: BlockNumber,
+        id: PaymentId,
+        state: Option<ParentState>,
+        report: &mut CheckReport,
+    ) {
+        check_freshness(min_block, block, report);
+        self.blocks.entry(block).or_default().parents.push((id, state));
     }
 
     pub fn add_opening_page(&mut self, block: BlockNumber, accounts: Vec<Account>) {
@@ -100,6 +113,9 @@ impl ReadLog {
             for id in reads.missing_accounts {
                 check_account(block, id, None, ledger, report);
             }
+            for (id, state) in reads.parents {
+                check_parent(block, id, state, ledger, report);
+            }
             for totals in reads.scan_totals {
                 check_scan_totals(block, totals, ledger, report);
             }
@@ -149,6 +165,26 @@ fn check_account(
             );
             report.add_violation(WrongRead, message);
         }
+    }
+}
+
+fn check_parent(
+    block: BlockNumber,
+    id: PaymentId,
+    actual: Option<ParentState>,
+    Ledger { parents, .. }: &Ledger,
+    report: &mut CheckReport,
+) {
+    let expected = parents.states.get(&id);
+    let is_correct = match (expected, &actual) {
+        (Some(expected), Some(actual)) => expected.matches_read(actual),
+        _ => expected.is_none() && actual.is_none(),
+    };
+    if !is_correct && !parents.families.is_unchecked(id) {
+        let message = format_args!(
+            "payment {id} at block {block} was read as {actual:?}; expected {expected:?}"
+        );
+        report.add_violation(WrongRead, message);
     }
 }
 

@@ -7,7 +7,9 @@ use mergeledger_types::RefusalReason::{
     ExceedsPayment, HoldExpired, InsufficientFunds, InvalidExpiry, PaymentNotFound,
     PaymentNotSettleable, PeriodCapExceeded, PeriodCountExceeded, TooManyHolds, TooManySettlements,
 };
-use mergeledger_types::{AccountId, AccountOpening, Body, Operation, Refusal, Settlement, SettlementAction};
+use mergeledger_types::{
+    AccountId, AccountOpening, Body, Operation, Refusal, Settlement, SettlementAction,
+};
 
 use crate::CheckReport;
 use crate::ViolationKind::{UnjustifiedRefusal, WrongRefusalReason};
@@ -79,7 +81,9 @@ fn find_possible_refusals(ledger: &Ledger, changes: &BlockChanges, body: &Body) 
         refusals.add_if(true, TooManyHolds, None);
     }
     if matches!(body, Body::Sweep(_)) {
-        refusals.0.retain(|it| [AccountNotFound, AssetMismatch, AccountFrozen].contains(&it.reason));
+        refusals
+            .0
+            .retain(|it| [AccountNotFound, AssetMismatch, AccountFrozen].contains(&it.reason));
     }
     refusals.0
 }

@@ -70,7 +70,9 @@ impl BlockChanges {
 
     pub fn collect_commit_deltas(&self, operation: &Operation) -> Deltas {
         match operation.body {
-            Body::Settlement(_) => self.settled.deltas.get(&operation.id).cloned().unwrap_or_default(),
+            Body::Settlement(_) => {
+                self.settled.deltas.get(&operation.id).cloned().unwrap_or_default()
+            }
             _ => Deltas::from_request(&operation.body),
         }
     }
@@ -152,14 +154,20 @@ impl Ledger {
         self.apply_changes(changes);
     }
 
-    fn stage_commit(&self, operation: &Operation, changes: &mut BlockChanges, report: &mut CheckReport) {
+    fn stage_commit(
+        &self,
+        operation: &Operation,
+        changes: &mut BlockChanges,
+        report: &mut CheckReport,
+    ) {
         let Deltas { sides, held, .. } = changes.collect_commit_deltas(operation);
         if let Some((account, amounts)) = held {
             changes.held_amounts.entry(account).or_default().add_amounts(amounts);
         }
         for delta in sides {
             if !self.stage_delta(delta, changes) {
-                let (block, id, state) = (changes.block, operation.id, self.accounts.get(&delta.account));
+                let (block, id, state) =
+                    (changes.block, operation.id, self.accounts.get(&delta.account));
                 let total = changes.get_used_amounts(delta.account, delta.side);
                 let message = format_args!(
                     "block {block} committed {id} with {delta:?}, for a total of {total:?} on {state:?}"
@@ -170,7 +178,11 @@ impl Ledger {
     }
 
     /// Calls `visit` with each released amount and the block of its hold.
-    fn visit_releases(&mut self, changes: &BlockChanges, visit: fn(&mut UsageState, i128, BlockNumber)) {
+    fn visit_releases(
+        &mut self,
+        changes: &BlockChanges,
+        visit: fn(&mut UsageState, i128, BlockNumber),
+    ) {
         for deltas in changes.settled.deltas.values() {
             if let Some(((account, amounts), hold_block)) = deltas.held.zip(deltas.hold_block)
                 && let Some(state) = self.accounts.get_mut(&account)
@@ -247,7 +259,8 @@ impl Ledger {
             return self.is_unchecked(delta.account);
         };
         let allowance = state.compute_allowance(&state.loosest, delta.side);
-        let get_remainder = |unit| state.compute_period_remainder(delta.side, unit, changes.time).max;
+        let get_remainder =
+            |unit| state.compute_period_remainder(delta.side, unit, changes.time).max;
         state.asset == delta.asset
             && !allowance.is_frozen
             && total.gross <= allowance.cap

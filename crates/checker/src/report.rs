@@ -84,12 +84,20 @@ impl ViolationKind {
     pub fn get_promise(self) -> &'static str {
         match self {
             Self::LostOutcome => "P1",
-            Self::LimitBroken | Self::SupplyMismatch | Self::ParentExceeded | Self::WrongSettlement | Self::LateCapture | Self::EarlyExpiry => "P2",
+            Self::LimitBroken
+            | Self::SupplyMismatch
+            | Self::ParentExceeded
+            | Self::WrongSettlement
+            | Self::LateCapture
+            | Self::EarlyExpiry => "P2",
             Self::ConflictingOutcomes => "P3/P5",
             Self::WrongIdConflict | Self::PhantomOutcome => "P3",
             Self::StaleRead => "P4",
             Self::WrongRead => "P1/P4/P5",
-            Self::UnjustifiedRefusal | Self::WrongRefusalReason | Self::ShortSweep | Self::LateExpiry => "P6",
+            Self::UnjustifiedRefusal
+            | Self::WrongRefusalReason
+            | Self::ShortSweep
+            | Self::LateExpiry => "P6",
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::ViolationKind::{
     EarlyExpiry, LateCapture, LateExpiry, LimitBroken, ParentExceeded, WrongSettlement,
 };
 use crate::deltas::Deltas;
+use crate::families::Families;
 use crate::parents::{MICROS_PER_SECOND, Parent, SettledLeg};
 use crate::periods::{BlockTime, BlockTimes};
 
@@ -31,6 +32,7 @@ pub struct SettlementRecord {
 pub struct Parents {
     /// Each ID that a settlement names, with the block of its outcome.
     pub outcome_blocks: HashMap<PaymentId, Option<BlockNumber>>,
+    pub families: Families,
     pub records: HashMap<PaymentId, SettlementRecord>,
     /// The holds, and the named payments that can be settled.
     pub states: HashMap<PaymentId, Parent>,
@@ -76,7 +78,7 @@ impl Parents {
                 let caller_data = parent.inherit_caller_data(&commit.settlement);
                 check_record(&commit, self.records.get(&commit.id), &legs, caller_data, report);
                 settled.deltas.insert(commit.id, parent.collect_deltas(&legs));
-                parent.commit_legs(&legs, time.block);
+                parent.commit_legs(&commit.settlement.action, &legs, time.block);
                 if self.outcome_blocks.contains_key(&commit.id) {
                     new_states.push((commit.id, Parent::from_settlement(&legs, caller_data)));
                 }
@@ -87,7 +89,12 @@ impl Parents {
     }
 
     /// Takes a committed operation.
-    pub fn add_payment(&mut self, operation: &Operation, time: BlockTime, report: &mut CheckReport) {
+    pub fn add_payment(
+        &mut self,
+        operation: &Operation,
+        time: BlockTime,
+        report: &mut CheckReport,
+    ) {
         let Operation { id, body } = operation;
         if let Body::Hold(hold) = body
             && !evaluate_expiry(hold.expiry, time).may_be_valid
@@ -134,9 +141,10 @@ pub struct ExpiryValidity {
 
 /// A hold's expiry must be after the time of its block, by at most 30 days.
 pub fn evaluate_expiry(expiry: Expiry, time: BlockTime) -> ExpiryValidity {
-    let Expiry::AtMicros(micros) = expiry else {
+    let Expiry::AtMillis(millis) = expiry else {
         return ExpiryValidity { may_be_valid: true, may_be_invalid: false };
     };
+    let micros = millis.saturating_mul(1000);
     let (earliest, now) = (micros.saturating_sub(MAX_HOLD_MICROS), time.unix_micros);
     ExpiryValidity {
         may_be_valid: now.min < micros && earliest <= now.max,
@@ -195,7 +203,10 @@ fn check_commit(
         (SettlementAction::Expire, Some(expiry), _) if now.max < expiry.min => EarlyExpiry,
         _ => return legs,
     };
-    report.add_violation(kind, format_args!("{time:?} committed {id} ({settlement:?}) on {parent:?}"));
+    report.add_violation(
+        kind,
+        format_args!("{time:?} committed {id} ({settlement:?}) on {parent:?}"),
+    );
     legs
 }
 

@@ -85,7 +85,7 @@ fn compute_remainders(
         Side::Debit => state.balance - state.held + margin_change - i128::from(sweep.keep),
         Side::Credit => i128::MAX,
     };
-    let compute_remainder = |limits, unused_amount| {
+    let compute_remainder = |limits, unused_amount: i128| {
         let Allowance { is_frozen, balance_margin, cap } = state.compute_allowance(limits, side);
         let margin = (balance_margin + margin_change).min(keep_margin) - unused_amount;
         let allowance = margin.min(cap - changes.get_used_amounts(account, side).gross);

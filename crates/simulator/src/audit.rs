@@ -8,11 +8,11 @@ use mergeledger_protocol::client::{
     Answer, BlockSelector, ExportedBlock, Query, Request, Response,
 };
 use mergeledger_types::{
-    Account, AssetId, BlockNumber, DecidedBlock, NodeId, PaymentId, ShardId, ShardSummary,
-    StoredOperation,
+    Account, AssetId, BlockNumber, Body, DecidedBlock, NodeId, PaymentId, PaymentSettlements,
+    SettlementAction, ShardId, ShardSummary, StoredOperation,
 };
 
-use crate::Cluster;
+use crate::{Cluster, Probe};
 
 /// Reading everything can uncover latent corruption, whose repair takes a snapshot transfer.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -23,6 +23,8 @@ struct ReplicaState {
     accounts: Vec<Account>,
     blocks: Vec<DecidedBlock>,
     lookups: Vec<Option<StoredOperation>>,
+    /// Empty unless the shard has a submitted settlement or hold.
+    settlements: Vec<Option<PaymentSettlements>>,
 }
 
 struct ReplicaReader {
@@ -50,6 +52,17 @@ pub(crate) fn audit_replicas(cluster: &mut Cluster, ids: &[PaymentId]) -> Vec<Hi
             );
         }
         check_export(first);
+        check_settlement_lists(first);
+        let parents = first.ids.iter().zip(first.state.settlements.clone());
+        events.extend(parents.map(|(&id, read)| HistoryEvent::ParentRead {
+            min_block: block,
+            block,
+            id,
+            state: read.and_then(|it| it.state),
+        }));
+        let is_expiry = |stored: &&StoredOperation| matches!(&stored.operation.body, Body::Settlement(it) if it.action == SettlementAction::Expire);
+        let expiries = first.state.lookups.iter().flatten().filter(is_expiry);
+        expiries.for_each(|_| cluster.record_probe(Probe::Expiry));
         cluster.check_archive(first.shard, block, &first.state.blocks);
         let lookups = first.ids.iter().zip(first.state.lookups.clone());
         events.extend(lookups.map(|(&id, stored)| HistoryEvent::Lookup {
@@ -78,7 +91,10 @@ pub(crate) fn export_history(cluster: &mut Cluster) -> Vec<Vec<DecidedBlock>> {
     readers.into_iter().map(|reader| reader.state.blocks).collect()
 }
 
-fn read_newest_block(cluster: &mut Cluster, ids: &[PaymentId]) -> (BlockNumber, Vec<ReplicaReader>) {
+fn read_newest_block(
+    cluster: &mut Cluster,
+    ids: &[PaymentId],
+) -> (BlockNumber, Vec<ReplicaReader>) {
     let deadline = cluster.get_time() + AUDIT_TIMEOUT;
     loop {
         let block = cluster.get_last_cut_block();
@@ -166,12 +182,14 @@ impl ReplicaReader {
             }
             Answer::Payments(lookups) => {
                 state.lookups = lookups;
+                self.ids.iter().find(|id| id.is_settlement())?;
+                Query::ReadSettlements(self.ids.clone())
+            }
+            Answer::Settlements(settlements) => {
+                state.settlements = settlements;
                 return None;
             }
-            Answer::Accounts(_)
-            | Answer::BlockTime(_)
-            | Answer::HistoryHash(_)
-            | Answer::Settlements(_) => {
+            Answer::Accounts(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
                 panic!("node {} answered a query that was not sent", self.node)
             }
         })
@@ -197,6 +215,26 @@ fn check_export(ReplicaReader { shard, state, .. }: &ReplicaReader) {
         list.sort_by_key(|stored| stored.operation.id);
     }
     assert_eq!(exported, found, "the export and the lookups of shard {shard} differ");
+}
+
+/// A payment's list must have exactly the stored settlements that name it, in block order.
+fn check_settlement_lists(ReplicaReader { ids, state, .. }: &ReplicaReader) {
+    let mut expected_lists = BTreeMap::<_, Vec<_>>::new();
+    for stored in state.lookups.iter().flatten() {
+        if let Body::Settlement(settlement) = &stored.operation.body {
+            expected_lists.entry(settlement.parent).or_default().push(stored);
+        }
+    }
+    for ((id, payment), read) in ids.iter().zip(&state.lookups).zip(&state.settlements) {
+        assert_eq!(read.as_ref().map(|it| &it.payment), payment.as_ref(), "payment {id}");
+        let mut list = Vec::from_iter(read.iter().flat_map(|it| &it.settlements));
+        assert!(
+            list.is_sorted_by_key(|it| it.outcome.get_block()),
+            "settlements of {id}: {list:?}"
+        );
+        list.sort_by_key(|stored| stored.operation.id);
+        assert_eq!(list, expected_lists.remove(id).unwrap_or_default(), "settlements of {id}");
+    }
 }
 
 fn check_supply(shard_states: &[&ReplicaState]) {

@@ -7,7 +7,10 @@ use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::Request;
-use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Operation, PaymentId, RefusalReason, StoredOperation};
+use mergeledger_types::{
+    AccountId, BlockNumber, Body, DecidedBlock, Operation, Outcome, PaymentId, RefusalReason,
+    SettlementAction,
+};
 
 use crate::{Probe, ProbeCounts};
 
@@ -110,22 +113,17 @@ impl CallRecorder for History {
             let result = match submit_result {
                 SubmitResult::Decided { outcome, .. } => {
                     *newest_block = outcome.get_block().max(*newest_block);
-                    probes.record_hit(match outcome.get_refusal().map(|refusal| refusal.reason) {
-                        None => match outcome.get_amount() {
-                            None => Probe::Commit,
-                            Some(0) => Probe::EmptySweep,
-                            Some(_) => Probe::Sweep,
-                        },
-                        Some(RefusalReason::IdConflict) => Probe::IdConflict,
-                        Some(RefusalReason::Cancelled) => Probe::Cancellation,
-                        Some(RefusalReason::Contended) => Probe::ContendedRefusal,
-                        Some(RefusalReason::PeriodCapExceeded) => Probe::PeriodRefusal,
-                        Some(_) => Probe::Refusal,
-                    });
+                    let probe = classify_outcome(&operation.body, outcome);
+                    assert!(
+                        probe != Probe::MissingParent || outcome.get_block() >= record.min_block,
+                        "{operation:?} got {outcome:?}, but its client had seen block {}",
+                        record.min_block
+                    );
+                    probes.record_hit(probe);
                     SubmissionResult::Decided(outcome)
                 }
                 SubmitResult::Invalid(_) | SubmitResult::Forbidden { .. } => {
-                    assert!(operation.body.validate().is_err(), "valid {operation:?} was rejected");
+                    assert!(operation.validate().is_err(), "valid {operation:?} was rejected");
                     SubmissionResult::Rejected
                 }
                 SubmitResult::Unknown => {
@@ -202,6 +200,39 @@ impl CallRecorder for History {
     }
 }
 
+pub(crate) fn is_stored_outcome(outcome: &Outcome) -> bool {
+    let reason = outcome.get_refusal().map(|refusal| refusal.reason);
+    reason.is_none_or(|reason| reason != RefusalReason::IdConflict && !reason.leaves_id_unused())
+}
+
+fn classify_outcome(body: &Body, outcome: Outcome) -> Probe {
+    let Some(refusal) = outcome.get_refusal() else {
+        return match body {
+            Body::Sweep(_) if outcome.get_amount() == Some(0) => Probe::EmptySweep,
+            Body::Sweep(_) => Probe::Sweep,
+            Body::Hold(_) => Probe::Hold,
+            Body::Settlement(settlement) => match settlement.action {
+                SettlementAction::Capture { .. } => Probe::Capture,
+                SettlementAction::Void => Probe::Void,
+                SettlementAction::Refund(_) => Probe::Refund,
+                SettlementAction::Expire => Probe::Expiry,
+            },
+            _ => Probe::Commit,
+        };
+    };
+    match refusal.reason {
+        RefusalReason::IdConflict => Probe::IdConflict,
+        RefusalReason::Cancelled => Probe::Cancellation,
+        RefusalReason::Contended => Probe::ContendedRefusal,
+        RefusalReason::PeriodCapExceeded => Probe::PeriodRefusal,
+        RefusalReason::PeriodCountExceeded => Probe::CountRefusal,
+        RefusalReason::ExceedsPayment => Probe::ExceededParent,
+        RefusalReason::HoldExpired => Probe::ExpiredHold,
+        RefusalReason::PaymentNotFound => Probe::MissingParent,
+        _ => Probe::Refusal,
+    }
+}
+
 impl History {
     /// Returns the newest block that any client has seen.
     pub fn get_newest_block(&self) -> BlockNumber {
@@ -210,25 +241,56 @@ impl History {
 
     /// Records the outcomes of a backup as if clients had received them.
     pub fn add_restored_blocks<'a>(&mut self, blocks: impl Iterator<Item = &'a DecidedBlock>) {
-        for decided in blocks {
-            self.events.extend(decided.iter_records().map(|record| {
-                let StoredOperation { operation, outcome, .. } = record.to_stored_operation(decided.block);
-                HistoryEvent::Submission { operation, result: SubmissionResult::Decided(outcome) }
-            }));
+        let records = blocks.flat_map(|decided| {
+            decided.iter_records().map(|record| record.to_stored_operation(decided.block))
+        });
+        for stored in records {
+            let (mut operation, result) =
+                (stored.operation.clone(), SubmissionResult::Decided(stored.outcome));
+            let (min_block, id) = (BlockNumber(0), operation.id);
+            self.events.push(HistoryEvent::Lookup { min_block, id, stored: Some(stored) });
+            if let Body::Settlement(settlement) = &mut operation.body {
+                settlement.parent_state = None;
+            }
+            // No client submits an expiry.
+            if operation.validate().is_ok() {
+                self.events.push(HistoryEvent::Submission { operation, result });
+            }
         }
     }
 
-    pub fn list_submitted_ids(&self) -> Vec<PaymentId> {
-        let ids: BTreeSet<_> = self.iter_submissions().map(|(operation, _)| operation.id).collect();
+    /// Returns the submitted IDs, and those of the expiries that holds may have.
+    pub fn list_possible_ids(&self) -> Vec<PaymentId> {
+        let mut ids = BTreeSet::new();
+        for (Operation { id, body }, _) in self.iter_submissions() {
+            ids.insert(*id);
+            ids.extend(matches!(body, Body::Hold(_)).then(|| id.derive_expiry_id()));
+        }
         ids.into_iter().collect()
     }
 
-    /// Returns the operations with an unknown outcome whose ID no other submission has decided.
+    /// Returns each settlement with an unknown outcome, unless its ID has a stored one.
+    pub fn list_undecided_settlements(&self) -> Vec<Operation> {
+        let submissions = || self.iter_submissions().filter(|it| it.0.id.is_settlement());
+        let is_stored = |(_, result): &(_, _)| match result {
+            SubmissionResult::Decided(outcome) => is_stored_outcome(outcome),
+            _ => false,
+        };
+        let stored_ids = BTreeSet::from_iter(submissions().filter(is_stored).map(|it| it.0.id));
+        let unknown = submissions().filter(|it| it.1 == SubmissionResult::Unknown).map(|it| it.0);
+        unknown.filter(|operation| !stored_ids.contains(&operation.id)).cloned().collect()
+    }
+
+    /// Returns the operations, other than settlements, with an unknown outcome whose ID no other
+    /// submission has decided.
     /// `IdConflict` decides only its own body: the body that holds the ID may still be deferred.
     pub fn list_undecided_operations(&self) -> Vec<Operation> {
         let mut undecided = BTreeMap::<_, Vec<_>>::new();
         for (operation, result) in self.iter_submissions() {
-            if result == SubmissionResult::Unknown && operation.body.validate().is_ok() {
+            if result == SubmissionResult::Unknown
+                && operation.validate().is_ok()
+                && !operation.id.is_settlement()
+            {
                 undecided.entry(operation.id).or_default().push(operation);
             }
         }
@@ -254,7 +316,7 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_types::{AssetId, Leg, Outcome, Refusal};
+    use mergeledger_types::{AssetId, Leg, Refusal};
 
     use super::*;
 

@@ -30,6 +30,7 @@ mod probes;
 mod random;
 mod runner;
 mod scheduler;
+mod settlement_workload;
 mod simulation;
 mod traffic;
 mod wallet_simulation;

@@ -27,6 +27,7 @@ define_probes! {
     Sweep, EmptySweep,
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     PeriodRefusal,
+    CountRefusal, Hold, Capture, Void, Refund, Expiry, ExceededParent, ExpiredHold, MissingParent,
     RestoredLedger, RestoredCheckpoint,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,

@@ -47,6 +47,11 @@ impl Traffic {
         self.workload.add_period_limits(random);
     }
 
+    /// Follows [`Traffic::add_period_limits`].
+    pub fn add_settlements(&mut self, random: Random) {
+        self.workload.add_settlements(random);
+    }
+
     /// Registers the main asset, and creates and funds accounts.
     pub fn create_accounts(&mut self, cluster: &mut Cluster) {
         let client = cluster.add_client(ClientOptions::default());
@@ -65,6 +70,7 @@ impl Traffic {
 
     /// Continues on a restored cluster, which may lack the outcomes of earlier operations.
     pub fn move_to_cluster(&mut self, cluster: &mut Cluster) {
+        self.workload.move_to_cluster(cluster.get_unix_micros());
         self.next_call_time = Duration::ZERO;
         self.mean_gap = cluster.scale_duration(self.random.draw_millis(20..=200));
         self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
@@ -92,6 +98,9 @@ impl Traffic {
             return Call::SendRequest(Request::Administer(create_asset_command(LATE_ASSET)));
         }
         if !self.random.draw_bool(self.read_probability) {
+            if let Some(settlements) = &mut self.workload.settlements {
+                settlements.observe_events(cluster.get_history_events());
+            }
             let unix_millis = cluster.get_unix_micros() / 1000;
             if self.is_disruptive
                 && let Some(operations) = self.workload.draw_capped_burst(unix_millis)

@@ -11,6 +11,7 @@ use crate::simulation::{finish_membership_changes, run_faults, run_traffic};
 use crate::traffic::Traffic;
 use crate::{Cluster, ClusterParameters, RunReport};
 
+const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RESTORE_COUNT: u64 = 2;
 
 /// Races holds, captures, voids, expiries, refunds, sweeps, freezes and midnights under random faults,
@@ -27,6 +28,7 @@ pub fn run_wallet_seed(seed: u64) -> RunReport {
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     traffic.add_period_limits(random.fork(), &mut cluster);
+    traffic.add_settlements(random.fork());
     cluster.wait_until_healthy();
     traffic.create_accounts(&mut cluster);
     let mut restore_count = 0;
@@ -68,5 +70,13 @@ fn run_wallet_traffic(
     run_faults(cluster, Some(traffic), &mut nemesis, fault_duration);
     run_traffic(cluster, traffic, random.draw_millis(100..=3000));
     finish_membership_changes(cluster, &mut nemesis.operator);
+    if random.draw_bool(0.4) {
+        let max_delay = MAX_EXPIRY_DELAY.max(cluster.get_config().block_interval * 3);
+        let duration = max_delay + random.draw_millis(500..=4000);
+        cluster.bound_expiry_delay(max_delay, |cluster| match random.draw_bool(0.3) {
+            true => run_traffic(cluster, traffic, duration),
+            false => cluster.run_for(duration),
+        });
+    }
     cluster.verify_run()
 }

@@ -7,6 +7,7 @@ use mergeledger_types::{
 
 use crate::period_workload::PeriodWorkload;
 use crate::random::Random;
+use crate::settlement_workload::SettlementWorkload;
 
 /// Registered before the first operation.
 pub const MAIN_ASSET: AssetId = AssetId(1);
@@ -47,6 +48,7 @@ pub(crate) struct Workload {
     max_amount: u64,
     limit_probability: f64,
     periods: Option<PeriodWorkload>,
+    pub settlements: Option<SettlementWorkload>,
     random_id_probability: f64,
     /// Every valid operation so far.
     issued: Vec<Operation>,
@@ -92,6 +94,7 @@ impl Workload {
             limit_probability: random.choose_item(&[0.0, 0.3, 0.8]),
             random_id_probability: random.choose_item(&[0.0, 0.05, 0.5, 1.0]),
             periods: None,
+            settlements: None,
             issued: Vec::new(),
             random,
         }
@@ -99,6 +102,20 @@ impl Workload {
 
     pub fn add_period_limits(&mut self, random: Random) {
         self.periods = Some(PeriodWorkload::new(random, self.max_amount));
+    }
+
+    /// Adds holds, settlements and daily counts to a workload with period limits.
+    pub fn add_settlements(&mut self, mut random: Random) {
+        self.periods.as_mut().expect("the workload has period limits").has_count_limits = true;
+        // A hold of one unit has room for only one settlement.
+        self.max_amount = self.max_amount.max(random.choose_item(&[1, 10, 10]));
+        self.settlements = Some(SettlementWorkload::new(random));
+    }
+
+    /// Continues on a restored cluster, whose clock is at `unix_micros`.
+    pub fn move_to_cluster(&mut self, unix_micros: u64) {
+        self.periods.iter_mut().for_each(|periods| periods.start_unix_micros = unix_micros);
+        self.settlements.iter_mut().for_each(SettlementWorkload::clear_events);
     }
 
     /// Returns the creations of most accounts, and the mints that fund them.
@@ -154,6 +171,9 @@ impl Workload {
     }
 
     pub fn draw_operation(&mut self, unix_millis: u64) -> Operation {
+        if let Some(settlement) = self.draw_settlement() {
+            return settlement;
+        }
         let kind = self.random.choose_weighted(&self.weights);
         let new_id = self.draw_new_id(unix_millis);
         let operation = match (kind, self.draw_issued_operation()) {
@@ -164,12 +184,25 @@ impl Workload {
             (OperationKind::CancelKnown, Some(Operation { id, .. })) => {
                 Operation { id, body: Body::Cancel }
             }
-            _ => Operation { id: new_id, body: self.draw_body(kind) },
+            _ => {
+                let body = self.draw_body(kind);
+                let body = match &mut self.settlements {
+                    Some(settlements) => settlements.convert_to_hold(body, unix_millis),
+                    None => body,
+                };
+                Operation { id: new_id, body }
+            }
         };
         if operation.body.validate().is_ok() {
             self.issued.push(operation.clone());
         }
         operation
+    }
+
+    fn draw_settlement(&mut self) -> Option<Operation> {
+        self.settlements.as_ref()?;
+        let (other, legs) = (self.draw_issued_operation()?, [(); 3].map(|()| self.draw_leg()));
+        self.settlements.as_mut()?.draw_settlement(other, legs)
     }
 
     /// Returns distinct accounts, often all of them.
@@ -189,7 +222,11 @@ impl Workload {
             Some(operation) if self.random.draw_bool(0.9) => operation.id,
             _ => PaymentId(self.random.draw_u128()),
         };
-        (0..id_count).map(draw_id).collect()
+        let mut ids = Vec::from_iter((0..id_count).map(draw_id));
+        if let Some(settlements) = &mut self.settlements {
+            ids.iter_mut().for_each(|id| *id = settlements.vary_lookup_id(*id));
+        }
+        ids
     }
 
     /// Draws from the last few operations, which may be in flight, or from all.

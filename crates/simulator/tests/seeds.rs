@@ -5,13 +5,28 @@ use std::time::Duration;
 
 use mergeledger_simulator::{ClusterParameters, Probe, run_modified_seed, run_seed, sweep_seeds};
 
+/// Only wallet runs reach these.
+const WALLET_PROBES: [Probe; 11] = [
+    Probe::CountRefusal,
+    Probe::Hold,
+    Probe::Capture,
+    Probe::Void,
+    Probe::Refund,
+    Probe::Expiry,
+    Probe::ExceededParent,
+    Probe::ExpiredHold,
+    Probe::MissingParent,
+    Probe::RestoredLedger,
+    Probe::RestoredCheckpoint,
+];
+
 #[test]
 fn random_runs_keep_every_promise_and_reach_every_probe() {
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(8);
     let seed_count = if std::env::var_os("CI").is_some() { 5000 } else { 2000 };
     let report = sweep_seeds(0..seed_count, thread_count, 3, run_seed);
     assert_eq!(report.failures, []);
-    for &probe in Probe::ALL {
+    for &probe in Probe::ALL.iter().filter(|probe| !WALLET_PROBES.contains(probe)) {
         assert!(report.probes.get_count(probe) > 0, "no run reached {probe:?}");
     }
     let deferral_count = report.probes.get_count(Probe::Deferral);

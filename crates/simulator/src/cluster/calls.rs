@@ -8,11 +8,14 @@ use mergeledger_client::{ClientOptions, ClientStatistics, SubmitResult};
 use mergeledger_protocol::client::{Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::encode;
-use mergeledger_types::{BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, Principal, Role};
+use mergeledger_types::{
+    BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, Principal, Role,
+};
 
 use super::{Cluster, DIRECT_CONNECTION};
 use crate::audit::audit_replicas;
 use crate::client::SimulatedClient;
+use crate::history::is_stored_outcome;
 use crate::machine::{Input, Machine, create_principal};
 use crate::{Call, CallRecord, Probe, RunReport};
 
@@ -53,6 +56,10 @@ impl Cluster {
 
     pub fn get_calls(&self) -> &[CallRecord] {
         &self.history.calls
+    }
+
+    pub(crate) fn get_history_events(&self) -> &[HistoryEvent] {
+        &self.history.events
     }
 
     /// Returns the newest block that any client has seen.
@@ -138,6 +145,40 @@ impl Cluster {
         ids.map(|id| self.direct_responses.remove(&id)).collect()
     }
 
+    /// Repeats them until none gets a stored outcome, because each may be the parent of another.
+    fn decide_unknown_settlements(&mut self) {
+        loop {
+            let operations = self.history.list_undecided_settlements();
+            if operations.is_empty() {
+                return;
+            }
+            let client = self.add_client(ClientOptions::default());
+            if !self.decide_operations(client, operations).iter().any(is_stored_outcome) {
+                return;
+            }
+        }
+    }
+
+    /// Records the time of the newest cut of some node, and returns its block.
+    pub(crate) fn record_block_time(&mut self) -> Option<BlockNumber> {
+        let mut nodes = self.machines.values().filter_map(Machine::get_node);
+        let cut = nodes.find_map(|node| node.get_backup_source())?.last_cut;
+        let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
+        self.history.events.push(HistoryEvent::BlockTime { block, timestamp_micros });
+        Some(block)
+    }
+
+    /// Requires that holds expire within `max_delay` while `run` runs on a healthy cluster.
+    pub(crate) fn bound_expiry_delay(&mut self, max_delay: Duration, run: impl FnOnce(&mut Self)) {
+        self.wait_until_healthy();
+        let first_block = self.decide_unused_id();
+        run(self);
+        let last_block = self.record_block_time().expect("a healthy cluster has a cut");
+        let max_delay_micros = max_delay.as_micros() as u64;
+        let bound = HistoryEvent::ExpiryBound { first_block, last_block, max_delay_micros };
+        self.history.events.push(bound);
+    }
+
     /// Heals all faults, requires an outcome for every operation, audits all replicas, and checks
     /// the history against the promises.
     pub fn verify_run(&mut self) -> RunReport {
@@ -153,7 +194,8 @@ impl Cluster {
             let client = self.add_client(ClientOptions::default());
             self.decide_operations(client, operations);
         }
-        let ids = self.history.list_submitted_ids();
+        self.decide_unknown_settlements();
+        let ids = self.history.list_possible_ids();
         let audit_events = audit_replicas(self, &ids);
         let activations = self.get_config().rules.clone().into_iter().map(|activation| {
             HistoryEvent::RulesActivation {

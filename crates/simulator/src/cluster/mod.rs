@@ -209,6 +209,7 @@ impl Cluster {
                 self.check_last_copies();
                 self.inject_archive_loss();
                 self.save_random_checkpoints();
+                self.record_block_time();
             }
         }
     }

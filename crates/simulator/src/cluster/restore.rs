@@ -178,7 +178,8 @@ impl Backup {
             outcomes.for_each(|(_, decided)| replay.apply_block(decided));
         }
         let supply_differences = replay.compute_supply_differences();
-        let checkpoints = replay.into_checkpoints(job.origin.base_block, job.origin.timestamp_micros);
+        let checkpoints =
+            replay.into_checkpoints(job.origin.base_block, job.origin.timestamp_micros);
         Ok((checkpoints.collect::<Result<_, _>>()?, supply_differences))
     }
 
@@ -190,7 +191,8 @@ impl Backup {
     ) -> Result<(), StorageError> {
         let mut blocks = BTreeMap::new();
         for source in self.histories.iter().flatten() {
-            let empty = DecidedBlock::new(source.block, source.timestamp_micros, Default::default());
+            let empty =
+                DecidedBlock::new(source.block, source.timestamp_micros, Default::default());
             let is_of_shard = |id| job.shard_count.get_payment_shard(id) == shard;
             (blocks.entry(source.block).or_insert(empty))
                 .extend_selected(source, |record| is_of_shard(record.id));

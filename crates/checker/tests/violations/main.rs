@@ -1,5 +1,7 @@
 //! Each test builds a correct history, and shows that one change to it is reported.
 
+mod settlements;
+
 use mergeledger_checker::ViolationKind::{self, *};
 use mergeledger_checker::{HistoryEvent, SubmissionResult, check_history};
 use mergeledger_types::RefusalReason::{self, *};
