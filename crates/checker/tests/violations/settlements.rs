@@ -57,9 +57,12 @@ fn expire_hold(block: u64, amount: u64) -> HistoryEvent {
     look_up_settlement(Settlement::create_expiry(PaymentId(HOLD)), block, &[release])
 }
 
+/// Also sets the UTC offset of [`record_time`].
 fn limit_account(account: u64, block: u64, edit: impl FnOnce(&mut LimitsPatch)) -> HistoryEvent {
     let id = 1000 + 10 * u128::from(block) + u128::from(account);
-    update_account(id, account, build_patch(edit), commit_in(block))
+    let mut patch = build_patch(edit);
+    patch.periods.utc_offset_seconds = Some(3600);
+    update_account(id, account, patch, commit_in(block))
 }
 
 /// After `context`, account 1 can pay exactly `amount` in `block`, and then gets `reason`.
@@ -189,7 +192,7 @@ fn key_has_one_outcome_but_some_refusals_leave_it_unused() {
     assert_detects(
         &context,
         conflict.clone(),
-        capture_amount(1, 5, commit_amount(5, 40)),
+        settle_payment(HOLD, 1, SettlementAction::create_refund(Some(40)), commit_amount(5, 40)),
         WrongIdConflict,
     );
     let exceed_in = |block| capture_amount(1, 61, refuse_in(block, ExceedsPayment, None));
