@@ -181,7 +181,7 @@ fn parent_must_have_committed_earlier() {
 #[test]
 fn key_has_one_outcome_but_some_refusals_leave_it_unused() {
     let first = capture_amount(1, 40, commit_amount(5, 40));
-    let context = create_hold_context(&[first.clone()]);
+    let context = create_hold_context(std::slice::from_ref(&first));
     assert_detects(
         &context,
         first,
