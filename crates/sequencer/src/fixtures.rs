@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
 use mergeledger_fixtures::{check_named_values, check_named_variants};
-use mergeledger_protocol::archive::{ArchivePosition, ArchiveVote};
+use mergeledger_protocol::archive::{
+    ArchivePosition, ArchiveVote, CheckpointId, CheckpointVote, LedgerEnd,
+};
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, ShardEpoch};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::routes::Routes;
@@ -57,7 +59,16 @@ pub(crate) fn create_entries() -> Vec<Entry> {
         Entry::DropNode(NodeId(3)),
         Entry::RaiseRulesVersion(RulesVersion(9)),
         Entry::ArchiveVotes(vec![create_archive_vote()]),
+        Entry::CheckpointVotes(vec![create_checkpoint_vote()]),
+        Entry::RecordHead(11),
+        Entry::RecordAudit(BlockNumber(3)),
+        Entry::EndLedger(LedgerEnd::Sealed { block: BlockNumber(4) }),
     ]
+}
+
+fn create_checkpoint_vote() -> CheckpointVote {
+    let checkpoint = CheckpointId { block: BlockNumber(3), object_hash: Some(1 << 60) };
+    CheckpointVote { shard: ShardId(0), node: NODE, checkpoint, state_digest: 12, is_upload: true }
 }
 
 fn create_archive_vote() -> ArchiveVote {
@@ -70,7 +81,9 @@ fn create_archive_vote() -> ArchiveVote {
 pub(crate) fn create_final_state() -> State {
     let mut state = create_initial_state();
     state.last_block = BlockNumber(4);
-    create_entries().iter().for_each(|entry| state.apply_entry(entry));
+    // Other tests continue this state, and no cut follows an end.
+    let entries = create_entries().into_iter().filter(|it| !matches!(it, Entry::EndLedger(_)));
+    entries.for_each(|entry| state.apply_entry(&entry));
     state
 }
 
@@ -211,5 +224,6 @@ pub(crate) fn create_messages() -> Vec<Message> {
             },
         ),
         Message::CommandOutdated(REQUEST),
+        Message::CheckpointVotes(vec![create_checkpoint_vote()]),
     ]
 }
