@@ -1,8 +1,8 @@
 //! An archive's URL, credentials and file modes.
 
-use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::{fs, thread};
 
 use mergeledger_types::NodeId;
 
@@ -54,7 +54,7 @@ fn ledger_that_had_an_archive_is_degraded_without_one() {
     cluster.run_json("local stop --directory .");
     cluster
         .write_file("node-1.toml", cluster.read_file("node-1.toml").replace("\narchive =", "\n#"));
-    cluster.restart_nodes();
+    cluster.restart_nodes_without_head(|| _ = cluster.run_json("archive declare-gone"));
     wait_until("the node reports the setting", || {
         cluster.run_text("status", 0).contains("its node file names no archive")
     });
@@ -83,7 +83,7 @@ fn secrets_are_not_shown_and_a_malformed_one_is_named() {
     let address = listener.local_addr().unwrap();
     let url = format!("s3://ledger?endpoint=http://user:hidden@{address}");
     let cluster = TestCluster::start(SMALL_CLUSTER);
-    let run_with_secret = |arguments: &str, secret| {
+    let run_with_secret = |arguments: &str, secret: &str| {
         let variables = [("AWS_ACCESS_KEY_ID", "user"), ("AWS_SECRET_ACCESS_KEY", secret)];
         get_stderr(&cluster.create_command(arguments).envs(variables).output().unwrap())
     };
@@ -95,7 +95,14 @@ fn secrets_are_not_shown_and_a_malformed_one_is_named() {
         "node-1.toml",
         format!("archive = {url:?}\n") + &cluster.read_file("node-1.toml"),
     );
-    run_with_secret("local start --directory .", "hidden");
+    thread::scope(|scope| {
+        scope.spawn(|| run_with_secret("local start --directory .", "hidden"));
+        cluster.wait_until_head_is_awaited();
+        cluster.run_json("archive declare-gone");
+    });
+    wait_until("the status has the failed request", || {
+        cluster.get_health()["archive"]["errors"].to_string().contains(&address.to_string())
+    });
     let text = text + &cluster.run_text("status --json --profile read.toml", 0);
     assert!(
         text.contains(&format!("endpoint=http://{address}")) && !text.contains("hidden"),

@@ -179,8 +179,9 @@ fn index_passes_a_declared_loss_and_answers_only_what_it_can_verify() {
     assert_eq!(read_balance(), "100");
     cluster.run_json("local stop --directory .");
     fs::remove_dir_all(get_archive_path(&cluster)).unwrap();
-    cluster.restart_nodes();
-    cluster.run_json("backup recreate --declare-lost --timeout 2m");
+    cluster.restart_nodes_without_head(|| {
+        cluster.run_json("backup recreate --declare-lost --timeout 2m");
+    });
     let block = cluster.run_json("mint --to 7 --amount 20")["block"].take();
     cluster.run_json("mint --to 7 --amount 3");
     assert_eq!(cluster.run_json_lines("account statement 7", 0).len(), 5);

@@ -154,7 +154,7 @@ fn emptied_archive_is_started_again() {
     fs::create_dir_all(marker[0].parent().unwrap()).unwrap();
     fs::write(&marker[0], "").unwrap();
     let text = cluster.run_text("backup create --timeout 3s", 1);
-    assert!(text.contains("is an outdated copy, which has no progress marker"), "{text}");
+    assert!(text.contains("is an outdated copy, which has no head"), "{text}");
     cluster.kill_node(cluster.find_leader());
     cluster.run_json("backup recreate");
     assert_is_restorable(&cluster, &content);
@@ -163,13 +163,10 @@ fn emptied_archive_is_started_again() {
 #[test]
 fn outdated_copy_is_extended_once_it_is_recreated() {
     let cluster = TestCluster::start("--shards 2 --block-interval 20ms --archive archive");
-    let get_block = || parse_block(&cluster.get_health()["block"]);
     extend_history(&cluster, 1, 20);
-    let copied_block = get_block();
     cluster.run_json("local stop --directory .");
     let copy = read_files(get_archive_path(&cluster));
     cluster.restart_nodes();
-    wait_until("the next progress marker is due", || get_block() > copied_block + 128);
     extend_history(&cluster, 100, 20);
     let content = LedgerContent::read(&cluster);
 
@@ -179,10 +176,12 @@ fn outdated_copy_is_extended_once_it_is_recreated() {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, bytes).unwrap();
     }
-    cluster.restart_nodes();
-    let text = cluster.run_text("backup create --timeout 5s", 1);
-    assert!(text.contains("is an outdated copy"), "{text}");
-    cluster.run_json("backup recreate");
+    cluster.restart_nodes_without_head(|| {
+        assert!(!cluster.run_command("backup create --timeout 5s").status.success());
+        let text = cluster.run_text("status", 1);
+        assert!(text.contains("is an outdated copy"), "{text}");
+        cluster.run_json("backup recreate");
+    });
     assert_is_restorable(&cluster, &content);
 }
 
@@ -254,7 +253,24 @@ fn verification_reports_the_block_that_a_restore_reaches() {
     fs::create_dir_all(&directory).unwrap();
     fs::write(directory.join(format!("{block:012}")), "corrupt").unwrap();
     let text = origin.run_text("backup verify --archive archive", 1);
-    assert!(text.contains(&format!("needs --to-block {}", block.saturating_sub(1))), "{text}");
+    assert!(text.contains(&format!("needs --to-block {block}")), "no restore loads it: {text}");
+}
+
+#[test]
+fn verification_ends_before_a_confirmed_checkpoint_that_is_corrupt() {
+    let origin = TestCluster::start("--nodes 1 --shards 1 --block-interval 20ms --archive archive");
+    extend_history(&origin, 1, 20);
+    // A restored ledger starts with a checkpoint, and three rows must confirm it.
+    let (cluster, _) = restore_cluster(&get_archive_path(&origin), "--shards 1 --archive archive");
+    create_backup(&cluster);
+    cluster.run_json("local stop --directory .");
+    let path = list_objects(&cluster, "checkpoints").pop().unwrap();
+    let checkpoint_block: u64 = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    flip_last_bit(&path);
+    let report = cluster.run_json_lines("backup verify --archive archive", 1).remove(0);
+    assert!(parse_block(&report["block"]).0 < checkpoint_block, "{report}");
+    let expected_error = format!("checkpoints/00000/{checkpoint_block:012}");
+    assert!(report["errors"].to_string().contains(&expected_error), "{report}");
 }
 
 #[test]

@@ -102,6 +102,22 @@ impl TestCluster {
         self.run_json("local start --directory .");
     }
 
+    /// Like [`Self::restart_nodes`], for an unusable archive. `end_wait` runs once the leader awaits
+    /// the archive's head.
+    pub fn restart_nodes_without_head(&self, end_wait: impl FnOnce()) {
+        let mut command = self.create_command("--json local start --directory .");
+        let process = BackgroundProcess::spawn(&mut command);
+        self.wait_until_head_is_awaited();
+        end_wait();
+        parse_output(process.wait_for_output());
+    }
+
+    pub fn wait_until_head_is_awaited(&self) {
+        wait_until("the leader awaits the archive's head", || {
+            self.get_health()["ledger_state"] == "awaiting_head"
+        });
+    }
+
     pub fn get_directory(&self) -> &Path {
         self.directory.path()
     }

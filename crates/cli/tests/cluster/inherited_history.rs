@@ -98,7 +98,12 @@ fn history_is_inherited_over_two_restores_and_copied_by_a_third() {
     assert_eq!(get_counters().archive_failure_count, 0);
     let content = LedgerContent::read(&third);
     third.run_json("local stop --directory .");
-    assert!(read_files(format!("{archive}/{lineage}")) == first_objects);
+    let mut objects = read_files(format!("{archive}/{lineage}"));
+    // Each restore has added its seal.
+    objects.retain(|path, _| {
+        first_objects.contains_key(path) || !path.parent().unwrap().ends_with("heads")
+    });
+    assert!(objects == first_objects);
 
     let (fourth, _) = restore_cluster(&archive, "--nodes 1 --shards 3");
     assert_eq!(count_catalog_files(&fourth, NodeId(1)), 0);
