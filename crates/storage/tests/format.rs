@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 1 << 20 };
 const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
 const LOG_CHECKSUM_SEED: u64 = 1 << 40;
+const OWN_FILES_NAME: &str = "shard-00003-own-files";
 const CHECKPOINT_NAME: &str = "shard-00003-0-8192-deb10b9e05da5eb2.checkpoint";
 const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-1d913a2899abcc18.index";
 const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.0-8192-88454ea59a06c5b2.segment";
@@ -101,6 +102,7 @@ fn files_have_fixed_bytes() {
         (INDEX_NAME, 0xf0aa_a518_7a17_69de),
         (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
         (CHECKPOINT_NAME, 0xf7a2_8838_5858_c06c),
+        (OWN_FILES_NAME, 0xfd77_8372_1c41_f78d),
         ("state", 0x91ba_9e95_d0e9_4e9f),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
@@ -364,6 +366,6 @@ proptest! {
         let names = FileDisk::open(directory.path()).unwrap().list_files("").unwrap();
         let index_name = format!("quarantine-{INDEX_NAME}.1");
         let list_name = "shard-00003-corrupt-files";
-        prop_assert_eq!(names, [LOG_NAME, &index_name, CHECKPOINT_NAME, SEGMENT_NAME, list_name, "state"]);
+        prop_assert_eq!(names, [LOG_NAME, &index_name, CHECKPOINT_NAME, SEGMENT_NAME, list_name, OWN_FILES_NAME, "state"]);
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::file_name::{FileName, SHARD_PREFIX, format_shard_prefix};
 use super::file_table::FileTable;
 use super::index::IndexMemory;
+use super::own_files::OwnFiles;
 use super::segment_merge::MergeThrottle;
 use super::{HistoryOptions, cache::Cache, container::ContainerReader};
 use crate::{Disk, ObjectStore, StorageError};
@@ -106,6 +107,8 @@ pub(super) struct ShardFiles {
     pub table: Arc<FileTable>,
     /// Answers the first listing, if no file of the shard has changed since the node's start.
     pub startup_names: Mutex<Option<Vec<String>>>,
+    /// Held while its list is written.
+    pub own_files: Mutex<OwnFiles>,
     /// The files in which a read has failed since the shard was opened, until they are replaced.
     pub corrupt_files: Mutex<BTreeSet<FileKind>>,
     /// The shard was removed or reopened, so a file that a late read misses is not corrupt.

@@ -30,6 +30,7 @@ mod key;
 mod lookup;
 mod maintenance;
 mod migration;
+mod own_files;
 mod page;
 mod part;
 mod quarantine;
@@ -288,6 +289,7 @@ impl Store {
             merge_throttle,
             table: Arc::clone(self.file_tables.lock().entry(shard).or_default()),
             startup_names,
+            own_files: Mutex::default(),
             corrupt_files,
             is_released: false.into(),
             unreadable_blocks: Mutex::default(),

@@ -84,6 +84,7 @@ impl ShardFiles {
         end: FileEnd,
     ) -> Result<PendingRename, StorageError> {
         let [kind, new_kind] = [range, new_range].map(FileKind::Segment);
+        self.record_own_file(new_kind, end)?;
         self.quarantine_corrupt_content(new_kind)?;
         let mut grown_segments = self.grown_segments.lock();
         let rename = self.rename_file(&self.format_name(kind), new_kind, end)?;
@@ -136,6 +137,10 @@ impl ShardFiles {
         kind: FileKind,
         end: FileEnd,
     ) -> Result<(), StorageError> {
+        if let Err(error) = self.record_own_file(kind, end) {
+            self.disk.remove_file(temporary_name)?;
+            return Err(error);
+        }
         self.quarantine_corrupt_content(kind)?;
         self.rename_file(temporary_name, kind, end)?.commit(self)?;
         self.corrupt_files.lock().remove(&kind);

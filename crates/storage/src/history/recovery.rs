@@ -227,16 +227,17 @@ impl FoundFiles {
     }
 }
 
-/// Leaves one file of each kind, and loads their names.
+/// Leaves one file of each kind, which this replica has written, and loads their names.
 fn recover_file_table(files: &ShardFiles) -> Result<(), StorageError> {
     // A killed process may have left renames that are only in the page cache.
     files.disk.sync_directory()?;
-    let names = files.list_files()?;
+    let names = files.quarantine_foreign_files(files.list_files()?)?;
     files.table.load_names(&names);
     let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
     temporary_names.try_for_each(|name| files.disk.remove_file(name))?;
     files.remove_replaced_files(&names)?;
-    migrate_files(files, &names)
+    migrate_files(files, &names)?;
+    files.adopt_files()
 }
 
 /// An error is left to the read that follows.

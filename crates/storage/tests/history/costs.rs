@@ -6,6 +6,8 @@ use mergeledger_types::BlockNumber;
 use crate::chain::{Chain, IdKind, list_ids};
 use crate::replica::Replica;
 
+const OWN_FILES_BYTES: u64 = PAGE_BYTES as u64;
+
 fn fill_replica(kinds: &[IdKind], block_count: u64, cache_bytes: usize) -> (Chain, Replica) {
     let options = HistoryOptions {
         flush_operation_count: 8_000,
@@ -123,7 +125,7 @@ fn checkpoint_size_includes_unflushed_history() {
     replica.apply_through(&chain, chain.get_last_block()).unwrap();
     let byte_count = replica.write_checkpoint().unwrap();
     assert_eq!(replica.list_files(""), replica.list_files(".checkpoint")[..1]);
-    let overhead_bytes = replica.disk.get_used_bytes() - byte_count;
+    let overhead_bytes = replica.disk.get_used_bytes() - byte_count - OWN_FILES_BYTES;
     assert!(overhead_bytes <= 2 * PAGE_BYTES as u64, "overhead_bytes is {overhead_bytes}");
 }
 
@@ -158,7 +160,7 @@ fn empty_blocks_and_checkpoints_create_no_segments() {
     }
     replica.restart().unwrap();
     assert_eq!(replica.list_files(""), replica.list_files(".checkpoint")[..1]);
-    assert!(replica.disk.get_used_bytes() <= 3 * PAGE_BYTES as u64);
+    assert!(replica.disk.get_used_bytes() <= 3 * PAGE_BYTES as u64 + OWN_FILES_BYTES);
     assert_eq!(replica.applied_block, chain.get_last_block());
     replica.verify_history(&chain).unwrap();
 }

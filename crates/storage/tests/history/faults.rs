@@ -257,27 +257,3 @@ fn index_of_lost_blocks_is_never_reused() {
     replica.restart().unwrap();
     replica.verify_history(&chain).unwrap();
 }
-
-/// independent-2
-#[test]
-#[should_panic(expected = "the lookup misses stored IDs")]
-fn known_bug_index_runs_of_another_history_hide_stored_ids() {
-    let [(chain, mut replica), (_, foreign)] = [3, 4].map(|seed| {
-        let mut chain = Chain::new(seed);
-        for _ in 0..12 {
-            chain.push_block(50, &[IdKind::Random]);
-        }
-        let replica = create_filled_replica(&chain);
-        (chain, replica)
-    });
-    for name in [&replica, &foreign].iter().flat_map(|it| it.list_files(".index")) {
-        replica.disk.replace_files(&name, &foreign.disk);
-    }
-    let ids = list_ids(chain.get_block(BlockNumber(1)));
-    let result = (replica.restart())
-        .and_then(|()| replica.history.find_operations(&ids, chain.get_last_block()));
-    match result {
-        Err(StorageError::Corrupt { .. }) => {}
-        result => assert_eq!(result.unwrap().len(), ids.len(), "the lookup misses stored IDs"),
-    }
-}

@@ -243,6 +243,16 @@ fn older_segment_with_an_exact_forgery_and_a_torn_append_is_corrupt_and_kept() {
     assert_eq!(replica.list_files(".segment"), [name]);
 }
 
+/// versions-1
+#[test]
+#[should_panic(expected = "the segment is ambiguous")]
+fn known_bug_older_segment_with_an_exact_forgery_and_a_torn_append_does_not_open() {
+    let (mut replica, name, _) = create_segment_with_exact_forgery();
+    write_file(&replica, &name, &[replica.read_file(&name), vec![1; PAGE_BYTES]].concat());
+    restart_with_version_check(&mut replica);
+    assert!(!replica.history.has_corrupt_file(), "the segment is ambiguous");
+}
+
 #[test]
 fn forged_prefix_never_replaces_a_corrupt_segment() {
     let chain = create_chain_with_forged_prefix(128);

@@ -7,6 +7,7 @@ mod chain;
 mod collisions;
 mod costs;
 mod faults;
+mod foreign_files;
 mod forgery;
 mod migration;
 mod model;

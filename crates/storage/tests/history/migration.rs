@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::archive::{MIXED_IDS, complete_index, create_archived_replica, create_deletion};
 use crate::chain::Chain;
 use crate::forgery::write_file;
-use crate::replica::{GROWING_OPTIONS, Replica, SHARD};
+use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, SHARD};
 
 const PREFIX: &str = "shard-00007-";
 
@@ -39,6 +39,7 @@ pub fn convert_files(replica: &Replica, naming: FileNaming) {
     if naming == FileNaming::Current {
         return;
     }
+    replica.disk.remove_file(OWN_FILES_NAME).unwrap();
     let mut manifest = Vec::new();
     for name in replica.list_files("") {
         let (base_name, mut bytes) = (get_base_name(&name), replica.read_file(&name));

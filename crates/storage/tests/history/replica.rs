@@ -9,6 +9,7 @@ use proptest::prelude::*;
 use crate::chain::{Chain, create_checkpoint_bytes, list_ids, list_records};
 
 pub const SHARD: ShardId = ShardId(7);
+pub const OWN_FILES_NAME: &str = "shard-00007-own-files";
 pub const SCRUB_STEP_BYTES: u64 = 700;
 
 pub const TINY_OPTIONS: HistoryOptions = HistoryOptions {
@@ -168,9 +169,10 @@ impl Replica {
         Ok(())
     }
 
+    /// Omits [`OWN_FILES_NAME`].
     pub fn list_files(&self, suffix: &str) -> Vec<String> {
         let mut names = self.disk.list_files("").unwrap();
-        names.retain(|name| name.ends_with(suffix));
+        names.retain(|name| name.ends_with(suffix) && name != OWN_FILES_NAME);
         names
     }
 

@@ -1,0 +1,130 @@
+//! Files with valid names and checksums that another replica has written.
+
+use mergeledger_storage::*;
+use mergeledger_types::BlockNumber;
+
+use crate::archive::{MIXED_IDS, complete_index, create_archived_replica, create_deletion};
+use crate::chain::{Chain, IdKind};
+use crate::migration::{FileNaming, convert_files};
+use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, TINY_OPTIONS};
+
+const LAST_BLOCK: u64 = 12;
+
+/// All such chains have the same block times and sizes.
+fn generate_chain(seed: u64) -> Chain {
+    let mut chain = Chain::new(seed);
+    (0..LAST_BLOCK).for_each(|_| _ = chain.push_block(50, &[IdKind::Random]));
+    chain
+}
+
+/// Returns the names of the copies.
+fn copy_files(source: &Replica, target: &Replica, suffix: &str) -> Vec<String> {
+    let names = source.list_files(suffix);
+    assert_ne!(names, [""; 0], "no file ends with {suffix}");
+    names.iter().for_each(|name| target.disk.replace_files(name, &source.disk));
+    names
+}
+
+fn remove_files(replica: &Replica, suffix: &str) {
+    replica.list_files(suffix).iter().for_each(|name| replica.disk.remove_file(name).unwrap());
+}
+
+fn assert_quarantined(replica: &Replica, names: &[String]) {
+    for name in names {
+        assert_eq!(replica.disk.list_files(&format!("quarantine-{name}")).unwrap().len(), 1);
+    }
+}
+
+/// independent-2. The other history continues a copy of this replica's directory.
+#[test]
+fn files_of_another_history_are_quarantined_and_repaired() {
+    let (chain, mut foreign_chain) = (generate_chain(3), generate_chain(4));
+    foreign_chain.blocks[..2].clone_from_slice(&chain.blocks[..2]);
+    let sibling = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
+    for suffixes in [&[".index"][..], &[".segment"], &[".index", ".segment"]] {
+        for keeps_own_files in [false, true] {
+            let mut replica = Replica::create_at_block(&chain, 2, GROWING_OPTIONS);
+            let mut foreign =
+                Replica::open(replica.disk.create_deep_copy(), GROWING_OPTIONS).unwrap();
+            for (replica, chain) in [(&mut replica, &chain), (&mut foreign, &foreign_chain)] {
+                replica.apply_through(chain, chain.get_last_block()).unwrap();
+                replica.write_checkpoint().unwrap();
+            }
+            let mut names = Vec::new();
+            for suffix in suffixes {
+                if !keeps_own_files {
+                    remove_files(&replica, suffix);
+                }
+                names.extend(copy_files(&foreign, &replica, suffix));
+            }
+            replica.restart().unwrap();
+            replica.verify_history(&chain).unwrap();
+            let lacks_segments = !keeps_own_files && suffixes.contains(&".segment");
+            assert_eq!(replica.history.is_repair_due(), lacks_segments);
+            replica.repair_from(&sibling).unwrap();
+            assert_eq!(replica.applied_block, chain.get_last_block());
+            replica.verify_history(&chain).unwrap();
+            assert_quarantined(&replica, &names);
+        }
+    }
+}
+
+#[test]
+fn foreign_segments_do_not_extend_a_history_without_segments() {
+    let chain = generate_chain(3);
+    let mut replica = Replica::create_at_block(&chain, 0, TINY_OPTIONS);
+    let foreign = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
+    copy_files(&foreign, &replica, ".segment");
+    replica.restart().unwrap();
+    assert_eq!(replica.history.get_last_block(), BlockNumber(0));
+}
+
+#[test]
+fn foreign_runs_of_locally_deleted_blocks_are_rebuilt_from_the_archive() {
+    let (chain, mut replica, recorded) = create_archived_replica(&MIXED_IDS);
+    while replica.history.delete_oldest_segment(&create_deletion(recorded)).unwrap() > 0 {}
+    assert!(replica.history.get_first_local_block() > BlockNumber(LAST_BLOCK));
+    remove_files(&replica, ".index");
+    let foreign = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
+    copy_files(&foreign, &replica, ".index");
+    replica.restart().unwrap();
+    complete_index(&replica);
+    replica.verify_history(&chain).unwrap();
+}
+
+#[test]
+fn first_start_without_a_readable_list_adopts_the_files() {
+    let chain = generate_chain(3);
+    let foreign = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
+    let faults: [fn(&Replica); 3] = [
+        |replica| convert_files(replica, FileNaming::Plain),
+        |replica| replica.disk.remove_file(OWN_FILES_NAME).unwrap(),
+        |replica| replica.disk.corrupt_byte(OWN_FILES_NAME, 0),
+    ];
+    for inject_fault in faults {
+        let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
+        inject_fault(&replica);
+        replica.restart().unwrap();
+        assert_eq!(replica.disk.list_files("quarantine-").unwrap(), [""; 0]);
+        remove_files(&replica, ".index");
+        copy_files(&foreign, &replica, ".index");
+        replica.restart().unwrap();
+        assert_eq!(replica.applied_block, chain.get_last_block());
+        replica.verify_history(&chain).unwrap();
+    }
+}
+
+#[test]
+fn missing_segment_can_be_put_back_after_other_files_were_written() {
+    let chain = generate_chain(3);
+    let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
+    let (backup, name) = (replica.disk.create_deep_copy(), &replica.list_files(".segment")[5]);
+    replica.disk.remove_file(name).unwrap();
+    remove_files(&replica, ".index");
+    replica.restart().unwrap();
+    assert!(replica.history.is_repair_due());
+    replica.disk.replace_files(name, &backup);
+    replica.restart().unwrap();
+    assert_eq!(replica.applied_block, chain.get_last_block());
+    replica.verify_history(&chain).unwrap();
+}
