@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use mergeledger_storage::*;
 use mergeledger_types::*;
 
-use crate::chain::{Chain, ID_KINDS, IdKind, list_ids, list_records};
+use crate::chain::{Chain, ID_KINDS, IdKind, list_records};
 use crate::replica::{GROWING_OPTIONS, Replica, SHARD, TINY_OPTIONS};
 
 fn create_filled_replica(chain: &Chain) -> Replica {
