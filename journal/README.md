@@ -211,6 +211,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
+[independent-2](bug-independent-2-foreign-history-pays-twice.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
@@ -380,7 +381,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [tools-10](bug-tools-10-lost-index-prevents-offline-backup.md),
 [upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
 [upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
-[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md),
 [voters-1](bug-voters-1-full-disks-fence-running-majority.md),
 [voters-2](bug-voters-2-handover-goes-to-stale-leader.md),
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),
@@ -399,7 +399,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[runner-1](bug-runner-1-follower-lowers-admission-limit.md).
+[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
+[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
 
 ### Tried and failed
 
@@ -408,7 +409,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Not reached
 
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
-[independent-2](bug-independent-2-foreign-history-pays-twice.md),
 [independent-3](bug-independent-3-refunds-use-period-caps.md),
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),

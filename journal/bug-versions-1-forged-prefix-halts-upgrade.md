@@ -1,6 +1,6 @@
 # versions-1: A forged trailer in an old segment's first page halts the upgraded ledger
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester `versions`, a model. **Promises:** U3, F2. No release has it: the fix of [storage-3](bug-storage-3-forged-trailer-pays-twice.md) caused it.
 
@@ -27,3 +27,6 @@ Nor was a comparison with the next segment's first digest, which the newest segm
 **Second fix.** [Names record the ends](file-ends.md), so only the migration searches. It requires that blocks are exactly the writer's encoding, and prefers an intact trailer at the end of the file
 unless a kill can have left it there. That entry has the cost, and the cases that stay ambiguous.
 `older_segment_opens_although_its_first_page_is_a_forged_segment` replaces the expected failure, and `older_segment_opens_although_its_first_page_is_an_exact_forgery` adds a stronger forgery.
+
+**What remains.** An exact forgery and a torn append in one segment of 0.3.0 or earlier leave it ambiguous. No ID becomes new, but the ledger halts if no replica has an unambiguous copy.
+`known_bug_older_segment_with_an_exact_forgery_and_a_torn_append_does_not_open` shows it.

@@ -67,7 +67,7 @@ made a lookup panic. Loading a block now compares that count with its pages.
 
 ## Cost
 
-Each flush, segment merge and index run writes one file fewer, which saves two syncs. That was counted, not timed. A replaced file costs one more unlink.
+Each flush, segment merge and index run writes one file fewer, which saves two syncs. That was counted, not timed. The fix of [independent-2](bug-independent-2-foreign-history-pays-twice.md) takes them again. A replaced file costs one more unlink.
 
 One node with two shards ran `contended` with 50% random IDs at 100,000/s, and was killed after 30 s. It then had 161 to 168 MB of history.
 The figures are the node's CPU time until it served, in the `dev` profile, in one run each on a busy machine. `audit --from-block 1` passed after each.
