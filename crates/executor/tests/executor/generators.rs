@@ -44,24 +44,27 @@ struct Generator {
     /// The probability of each irregular value: a missing account, another asset, a huge amount.
     outlier_probability: f64,
     period_cap_probability: f64,
+    /// Only the latest rules count payments.
+    has_counts: bool,
     submitted: Vec<Operation>,
 }
 
 pub fn generate_scenario(seed: u64) -> Scenario {
     let interval_micros = [1, 7, 24, 250][(seed % 4) as usize] * HOUR_MICROS;
     let clock = Clock { origin_micros: MONTH_START_MICROS - 6 * interval_micros, interval_micros };
-    generate_blocks(seed, [0.0, 0.2, 0.7][(seed % 3) as usize], seed % 5 < 3, clock)
+    generate_blocks(seed, [0.0, 0.2, 0.7][(seed % 3) as usize], seed % 5 < 3, seed % 7 < 3, clock)
 }
 
 /// Has only operations that the releases up to 0.4.0 can execute.
 pub fn generate_released_scenario(seed: u64) -> Scenario {
-    generate_blocks(seed, 0.0, false, Clock::DEFAULT)
+    generate_blocks(seed, 0.0, false, false, Clock::DEFAULT)
 }
 
 fn generate_blocks(
     seed: u64,
     period_cap_probability: f64,
     has_sweeps: bool,
+    has_counts: bool,
     clock: Clock,
 ) -> Scenario {
     let mut rng = StdRng::seed_from_u64(seed);
@@ -79,6 +82,7 @@ fn generate_blocks(
         has_sweeps,
         outlier_probability,
         period_cap_probability,
+        has_counts,
         submitted: Vec::new(),
     };
     let opening_block = (0..account_count).flat_map(|account| {
@@ -103,6 +107,10 @@ fn generate_blocks(
         generator.rng.random_range(2..=if has_sweeps { RulesVersion::LATEST.0 } else { 3 }),
     );
     let first_netting_block = BlockNumber(*[0, 0, 5, u64::MAX].choose(&mut generator.rng).unwrap());
+    let (rules_version, first_netting_block) = match has_counts && period_cap_probability > 0.0 {
+        true => (RulesVersion::LATEST, BlockNumber(0)),
+        false => (rules_version, first_netting_block),
+    };
     Scenario { shard_count, rules_version, first_netting_block, clock, blocks }
 }
 
@@ -231,6 +239,10 @@ impl Generator {
         if self.period_cap_probability == 0.0 {
             return PeriodLimitsPatch::default();
         }
+        let [debit_count_per_day, credit_count_per_day] = [(); 2].map(|()| {
+            let is_set = self.has_counts && self.rng.random_bool(self.period_cap_probability);
+            is_set.then(|| self.rng.random_bool(0.8).then(|| self.rng.random_range(0..12)))
+        });
         let mut generate_cap = |max_cap| {
             let cap = if self.is_outlier() { u64::MAX } else { self.rng.random_range(0..max_cap) };
             let cap = self.rng.random_bool(0.8).then_some(cap);
@@ -245,7 +257,8 @@ impl Generator {
                 .rng
                 .random_bool(0.6)
                 .then(|| self.rng.random_range(-23..=23) * 3600),
-            ..PeriodLimitsPatch::default()
+            debit_count_per_day,
+            credit_count_per_day,
         }
     }
 

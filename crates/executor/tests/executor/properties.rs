@@ -7,8 +7,8 @@ use mergeledger_types::*;
 use proptest::prelude::*;
 
 use crate::generators::generate_scenario;
-use crate::period_reference::{advance_usage, compute_remainder};
-use crate::reference::{Amounts, get_bounds, get_deltas};
+use crate::period_reference::{advance_usage, compute_remainder, compute_remaining_count};
+use crate::reference::{Amounts, Key, get_bounds, get_deltas};
 use crate::row::{BlockReport, Row, collect_inbox};
 
 fn iter_decided(report: &BlockReport) -> impl Iterator<Item = StoredOperation> {
@@ -24,7 +24,7 @@ fn assert_serial_ledger_agrees<'a>(
     snapshot: &BTreeMap<AccountId, Account>,
     decisions: impl Iterator<Item = &'a StoredOperation>,
 ) {
-    let mut used = Amounts::new();
+    let (mut used, mut counts) = (Amounts::new(), Amounts::new());
     for stored in decisions {
         let (deltas, refusal) = (get_deltas(&stored.operation.body), stored.outcome.get_refusal());
         if deltas.is_empty()
@@ -32,7 +32,7 @@ fn assert_serial_ledger_agrees<'a>(
         {
             continue;
         }
-        let is_within_limits = deltas.keys().all(|&(id, _, asset)| {
+        let is_within_limits = deltas.keys().all(|key @ &(id, is_credit, asset)| {
             let Some(account @ Account { balance, limits, .. }) =
                 snapshot.get(&id).filter(|account| account.asset == asset)
             else {
@@ -51,12 +51,15 @@ fn assert_serial_ledger_agrees<'a>(
                 && limits.credit_cap_per_block.is_none_or(|cap| credits <= cap.into())
                 && compute_remainder(account, false).is_none_or(|remainder| debits <= remainder)
                 && compute_remainder(account, true).is_none_or(|remainder| credits <= remainder)
+                && compute_remaining_count(account, is_credit)
+                    .is_none_or(|remaining| counts.get(key).unwrap_or(&0) < &remaining)
                 && (debits == 0 || !limits.debits_frozen)
                 && (credits == 0 || !limits.credits_frozen)
         });
         assert_eq!(refusal.is_none(), is_within_limits, "{stored:?}");
         for (key, amount) in deltas.into_iter().filter(|_| is_within_limits) {
             *used.entry(key).or_default() += amount;
+            *counts.entry(key).or_default() += 1;
         }
     }
 }
@@ -76,9 +79,10 @@ fn assert_limits_and_refusals(
         staged.balance = account.balance;
         advance_usage(staged, Some(&account), row.clock.get_time(row.get_block()));
     }
-    let mut used = Amounts::new();
+    let (mut used, mut counts) = (Amounts::new(), Amounts::new());
     for stored in iter_decided(report).filter(|stored| stored.outcome.get_refusal().is_none()) {
         for (key, amount) in get_deltas(&stored.operation.body) {
+            *counts.entry(key).or_default() += 1;
             *used.entry(key).or_default() += amount;
         }
     }
@@ -93,11 +97,16 @@ fn assert_limits_and_refusals(
     }
     for stored in iter_decided(report) {
         let deltas = get_deltas(&stored.operation.body);
-        if let Some(Refusal { account: Some(account), .. }) = stored.outcome.get_refusal()
+        if let Some(Refusal { account: Some(account), reason }) = stored.outcome.get_refusal()
             && !deltas.is_empty()
         {
-            let is_failing =
-                |(&key, amount)| amount + used.get(&key).unwrap_or(&0) > get_allowance(key);
+            let is_failing = |(&key, amount): (&Key, &u128)| match reason {
+                RefusalReason::PeriodCountExceeded => {
+                    compute_remaining_count(&snapshot[&account], key.1)
+                        == Some(*counts.get(&key).unwrap_or(&0))
+                }
+                _ => amount + used.get(&key).unwrap_or(&0) > get_allowance(key),
+            };
             assert!(
                 deltas.iter().filter(|delta| delta.0.0 == account).any(is_failing),
                 "unjustified refusal: {stored:?}"
@@ -263,7 +272,7 @@ fn scenarios_reach_every_stored_refusal_and_a_repeat_of_a_deferred_id() {
                 .filter_map(|stored| Some(stored.outcome.get_refusal()?.reason)),
         );
     }
-    assert_eq!(reasons.len(), 13, "{reasons:?}");
+    assert_eq!(reasons.len(), 14, "{reasons:?}");
     assert!(deferred_repeat_count > 10, "deferred_repeat_count is {deferred_repeat_count}");
 }
 
