@@ -70,19 +70,13 @@ impl CombinedDemands {
         }
     }
 
-    /// Returns the number of links by demand index.
-    fn count_links(&self) -> Vec<u32> {
-        let mut counts = vec![0; self.keys.len()];
-        self.links.iter().for_each(|link| counts[link.demand_index as usize] += 1);
-        counts
-    }
-
-    /// Returns the amounts by demand index. With netting, a demand is wide if it has a wide link, or
-    /// if its total reaches [`WIDE_LINK_FLAG`].
-    fn sum_links(&self, has_netting: bool) -> (Vec<DemandAmounts>, Vec<WideAmounts>) {
+    /// Returns the amounts and the number of links by demand index. With netting, a demand is wide if
+    /// it has a wide link, or if its total reaches [`WIDE_LINK_FLAG`].
+    fn sum_links(&self, has_netting: bool) -> (Vec<DemandAmounts>, Vec<u32>, Vec<WideAmounts>) {
         let mut amounts = vec![DemandAmounts { total: 0, smallest: u64::MAX }; self.keys.len()];
-        let mut wide_amounts = Vec::new();
+        let (mut counts, mut wide_amounts) = (vec![0; amounts.len()], Vec::new());
         for link in &self.links {
+            counts[link.demand_index as usize] += 1;
             let amounts = &mut amounts[link.demand_index as usize];
             let total = amounts.total.saturating_add(link.amount);
             if (total < WIDE_LINK_FLAG && amounts.get_wide_index().is_none()) || !has_netting {
@@ -99,7 +93,7 @@ impl CombinedDemands {
                 total.add_amount(amount);
             }
         }
-        (amounts, wide_amounts)
+        (amounts, counts, wide_amounts)
     }
 }
 
@@ -126,19 +120,12 @@ fn combine_links(
     let layout = DemandLayout::new(&keys, options.shard_count);
     let combined =
         CombinedDemands { layout, keys, links, wide_links, held_changes: HeldChanges::default() };
-    let (amounts, wide_amounts) = &combined.sum_links(options.has_netting());
+    let (amounts, counts, wide_amounts) = &combined.sum_links(options.has_netting());
     let DemandLayout { offsets: EntryOffsets { ends }, demand_indices: order, .. } =
         &combined.layout;
-    let counts = options.has_counts().then(|| combined.count_links());
-    let messages = Demands {
-        keys: &combined.keys,
-        amounts,
-        counts: counts.as_deref(),
-        wide_amounts,
-        order,
-        ends,
-    }
-    .encode_messages();
+    let counts = options.has_counts().then_some(&counts[..]);
+    let messages = Demands { keys: &combined.keys, amounts, counts, wide_amounts, order, ends }
+        .encode_messages();
     (combined, messages)
 }
 

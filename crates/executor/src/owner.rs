@@ -160,6 +160,7 @@ impl Owner {
     /// Starts a pass. In priority order, adds to each demand's usage the amount that `reserve`
     /// returns. `reserve` also gets the side's allowance in the snapshot less its usage, or 0.
     /// That is also 0 if the demand exceeds a count limit, or settles holds.
+    #[inline(always)]
     pub fn reserve_demands(
         &mut self,
         table: &mut AccountTable,

@@ -19,10 +19,10 @@ const ACCOUNT_COUNT: u64 = 5;
 const BLOCK_COUNT: usize = 14;
 
 /// An executed block, with its inputs and checkpoints by shard.
-struct ExecutedBlock {
+pub struct ExecutedBlock {
     operations: Vec<Operation>,
-    inputs: Vec<BlockInput>,
-    report: BlockReport,
+    pub inputs: Vec<BlockInput>,
+    pub report: BlockReport,
     checkpoints: Vec<Vec<u8>>,
 }
 
@@ -44,15 +44,17 @@ impl Generator {
     fn draw_update(&mut self) -> Body {
         let (account, rng) = (self.draw_leg().from.0, &mut self.rng);
         let cap = Some(rng.random_bool(0.7).then(|| rng.random_range(10..150)));
-        build_update(account, |patch| match rng.random_range(0..9) {
+        build_update(account, |patch| match rng.random_range(0..14) {
             0 => patch.debits_frozen = Some(rng.random_bool(0.3)),
             1 => patch.credits_frozen = Some(rng.random_bool(0.3)),
             2 => patch.ceiling = Some(rng.random_range(100..400)),
             3 => patch.debit_cap_per_block = cap,
             4 => patch.credit_cap_per_block = cap,
-            5 => patch.periods.debit_cap_per_day = cap,
+            5 | 9 => patch.periods.debit_cap_per_day = cap,
             6 => patch.periods.credit_cap_per_day = cap,
-            7 => patch.periods.debit_cap_per_month = cap,
+            7 | 10 => patch.periods.debit_cap_per_month = cap,
+            11 => patch.periods.credit_count_per_day = Some(Some(rng.random_range(1..30))),
+            12.. => patch.periods.utc_offset_seconds = Some(rng.random_range(-9..=9) * 3600),
             _ => patch.periods.debit_count_per_day = Some(Some(rng.random_range(1..30))),
         })
     }
@@ -113,7 +115,7 @@ impl Generator {
 }
 
 /// Blocks are an hour apart, and cross the end of a month. The last ones have no operations.
-fn execute_scenario(seed: u64) -> (Row, Vec<ExecutedBlock>) {
+pub fn execute_scenario(seed: u64) -> (Row, Vec<ExecutedBlock>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut row = Row::new(*[1, 2, 7].choose(&mut rng).unwrap());
     row.clock = Clock {
@@ -179,14 +181,14 @@ fn read_open_holds(
     entries.filter_map(|(&id, state)| Some((id, state?))).collect()
 }
 
-fn scan_accounts(ledgers: &[ShardLedger], block: BlockNumber) -> BTreeMap<AccountId, Account> {
+pub fn scan_accounts(ledgers: &[ShardLedger], block: BlockNumber) -> BTreeMap<AccountId, Account> {
     let accounts =
         ledgers.iter().flat_map(|ledger| ledger.scan_accounts(block, 0, usize::MAX).unwrap().0);
     accounts.map(|account| (account.id, account)).collect()
 }
 
 /// Returns replicas that have applied the effects of `blocks`, all of which stay readable.
-fn copy_blocks(row: &Row, blocks: &[ExecutedBlock]) -> Vec<ShardLedger> {
+pub fn copy_blocks(row: &Row, blocks: &[ExecutedBlock]) -> Vec<ShardLedger> {
     let mut replicas = Row::new(row.shard_count.0).ledgers;
     for (shard, replica) in replicas.iter_mut().enumerate() {
         replica.set_oldest_pinned_block(Some(BlockNumber(0)));

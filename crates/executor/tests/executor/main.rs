@@ -6,6 +6,7 @@ mod fixtures;
 mod generators;
 mod hold_model;
 mod hold_properties;
+mod hold_usage;
 mod holds;
 mod netting_reference;
 mod operations;

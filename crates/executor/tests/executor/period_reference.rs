@@ -38,8 +38,6 @@ pub fn advance_usage(account: &mut Account, previous: Option<&Account>, timestam
         new_date = new_date.max(old_date);
     }
     usage.day = if limits.has_limit() { (new_date - epoch).get_days() } else { 0 };
-    let list_debit_caps =
-        |limits: &PeriodLimits| [limits.debit_cap_per_day, limits.debit_cap_per_month];
     for (period, start_override) in usage.debit_start_overrides_micros.iter_mut().enumerate() {
         let start = match (list_debit_caps(&old_limits)[period], *start_override) {
             (None, _) => timestamp_micros,
@@ -58,6 +56,10 @@ pub fn advance_usage(account: &mut Account, previous: Option<&Account>, timestam
         let (limit, count) = get_count(account, is_credit);
         *count = limit.map_or(0, |_| *count);
     }
+}
+
+pub fn list_debit_caps(limits: &PeriodLimits) -> [Option<u64>; 2] {
+    [limits.debit_cap_per_day, limits.debit_cap_per_month]
 }
 
 pub fn add_count(account: &mut Account, is_credit: bool) {
