@@ -164,6 +164,21 @@ tests:
           - {labels: '{alertname="MergeledgerArchiveError"}', value: 1}
           - {labels: '{alertname="MergeledgerBackupOutdated"}', value: 1}
 
+  - name: an overdue verification of the archive
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x60}
+      - {series: 'mergeledger_archive_verification_age_seconds{instance="a"}', values: 0+60x60}
+      - {series: 'mergeledger_archive_max_verification_age_seconds{instance="a"}', values: 1200x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="MergeledgerArchiveUnverified"}', value: 1}
+
   - name: failing checkpoint uploads
     interval: 1m
     input_series:

@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive, or found a bad object. `mergeledger status` names it."
 
+      - alert: MergeledgerArchiveUnverified
+        expr: mergeledger_archive_verification_age_seconds > mergeledger_archive_max_verification_age_seconds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Archive objects of the shards of {{ $labels.instance }} were last read {{ $value | humanizeDuration }} ago, so a restore may find them corrupt."
+
       - alert: MergeledgerBackupError
         expr: mergeledger_backup_error > 0
         for: 1m

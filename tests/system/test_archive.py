@@ -1,11 +1,13 @@
 """The archive's server, its scrub, and loss declarations."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
 
-from harness.checks import check_promise, format_result, wait_until
+from harness.checks import check_promise, format_result, poll_until, wait_until
+from harness.deployment import Deployment
 from harness.local_cluster import LocalCluster, start_local_cluster
 from harness.operations import build_accounts
 from harness.programs import run_command
@@ -98,3 +100,70 @@ def test_loss_declaration_needs_every_id_of_the_lost_blocks():
     cluster.create_accounts(*range(10, 30))
     balance = cluster.fetch_json("/v1/accounts/8")["balance"]
     check_promise(balance == "600", f"expected the balance 600 after the retries, got {balance}")
+
+
+@pytest.mark.resources(seconds=120)
+def test_status_is_degraded_while_the_archive_verification_exceeds_its_maximum_age():
+    max_age_seconds = 30
+    archive = Path("archive").resolve()
+    cluster = Deployment([{}] * 3, archive=str(archive), shard_count=1)
+    for path in map(cluster.get_node_file, [1, 2, 3]):
+        path.write_text(f'max_verification_age = "{max_age_seconds}s"\n{path.read_text()}')
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    cluster.run_command("backup", "create")
+
+    def get_verification():
+        return cluster.get_status()["archive"]["verification"]
+
+    def is_overdue_on_node_1():
+        metrics = cluster.fetch_metrics(1)
+        age = metrics["archive_verification_age_seconds"]
+        return age > metrics["archive_max_verification_age_seconds"]
+
+    wait_until(lambda: (get_verification() or {}).get("is_complete"), 60, "the first pass")
+    # Neither the size nor the time changes, so only a read of the content finds this.
+    path = min(archive.glob("*/history/00000/*"))
+    content, metadata = path.read_bytes(), path.stat()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    os.utime(path, ns=(metadata.st_atime_ns, metadata.st_mtime_ns))
+    corruption_time = time.monotonic()
+
+    def is_verified_after_corruption():
+        elapsed_seconds = time.monotonic() - corruption_time
+        return get_verification()["age_millis"] / 1000 + 1 < elapsed_seconds
+
+    is_verified = poll_until(is_verified_after_corruption, max_age_seconds)
+    check_promise(is_verified, f"no pass has ended in {max_age_seconds} s")
+    check_promise(path.read_bytes() == content, "a verified object is still corrupt")
+
+    # Node 3 scrubs shard 0.
+    cluster.stop_nodes(3)
+    check_promise(poll_until(is_overdue_on_node_1, 2 * max_age_seconds), "the age does not grow")
+    text = cluster.run_command("status", check=False).stdout
+    check_promise("exceeds max_verification_age" in text, text)
+    cluster.start_nodes(3)
+    cluster.wait_for_healthy_state()
+    check_promise(not is_overdue_on_node_1(), "status is healthy with an overdue verification")
+
+
+@pytest.mark.resources(seconds=40)
+def test_parallel_scrub_of_many_shards_completes_after_each_restart():
+    options = ("--nodes", 1, "--shards", 16, "--archive", Path("archive").resolve())
+    cluster = start_local_cluster(*options)
+    cluster.create_accounts(*range(1, 200))
+    cluster.run_command("backup", "create")
+    for _ in range(3):
+        cluster.stop_nodes()
+        start_time = time.monotonic()
+        cluster.start_nodes()
+
+        def has_new_pass(start_time=start_time):
+            verification = (cluster.get_status().get("archive") or {}).get("verification") or {}
+            elapsed_millis = (time.monotonic() - start_time) * 1000
+            return (
+                verification.get("is_complete")
+                and verification["age_millis"] < elapsed_millis + 1000
+            )
+
+        check_promise(poll_until(has_new_pass, 60), "no pass has ended after the restart")

@@ -1,9 +1,10 @@
 //! The archive's part of a cluster's health.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use mergeledger_client::{ClusterConfig, NodeStatus};
 use mergeledger_protocol::archive::{LedgerState, NO_ARCHIVE_SETTING, ShardBlocks};
+use mergeledger_protocol::status::VerificationStatus;
 use mergeledger_types::{BlockNumber, NodeId};
 use serde::Serialize;
 
@@ -18,6 +19,8 @@ pub struct ArchiveHealth {
     /// The newest block that is verified in the archive for every shard.
     pub archived_block: BlockNumber,
     pub lag_millis: u64,
+    /// `None` while the archive has no history object.
+    pub verification: Option<VerificationStatus>,
     pub errors: BTreeMap<NodeId, String>,
 }
 
@@ -35,12 +38,18 @@ impl ArchiveHealth {
         Some(Self {
             archived_block: newest.archived_block,
             lag_millis: newest.lag_millis,
+            verification: (statuses
+                .clone()
+                .filter_map(|status| status.archive.as_ref()?.verification))
+            .reduce(VerificationStatus::combine),
             errors: statuses.filter_map(describe_error).collect(),
         })
     }
 
     pub fn is_degraded(&self) -> bool {
-        !self.errors.is_empty() || self.lag_millis > MAX_NORMAL_LAG_MILLIS
+        !self.errors.is_empty()
+            || self.lag_millis > MAX_NORMAL_LAG_MILLIS
+            || self.verification.is_some_and(VerificationStatus::is_overdue)
     }
 }
 
@@ -48,6 +57,9 @@ impl fmt::Display for ArchiveHealth {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (block, lag_seconds) = (self.archived_block, self.lag_millis / 1000);
         writeln!(output, "Archive     through block {block}, {lag_seconds} s behind")?;
+        if let Some(verification) = self.verification {
+            writeln!(output, "            {}", describe_verification(verification))?;
+        }
         for (node, error) in self.errors.iter().take(MAX_PRINTED_ERROR_COUNT) {
             writeln!(output, "            node {node}: {error}")?;
         }
@@ -55,6 +67,19 @@ impl fmt::Display for ArchiveHealth {
             0 => Ok(()),
             count => writeln!(output, "            {count} more node(s) have errors"),
         }
+    }
+}
+
+fn describe_verification(verification: VerificationStatus) -> String {
+    let [age, max_age] = [verification.age_millis, verification.max_age_millis]
+        .map(|millis| humantime::format_duration(Duration::from_secs(millis / 1000)));
+    let text = match verification.is_complete {
+        true => format!("oldest verification {age} ago"),
+        false => format!("first verification of all objects unfinished after {age}"),
+    };
+    match verification.is_overdue() {
+        true => format!("{text}, which exceeds max_verification_age of {max_age}"),
+        false => text,
     }
 }
 

@@ -41,7 +41,7 @@ pub(crate) fn collect_status(
         bypassed_nodes: exchange.list_bypassed_nodes(context),
         routes: (*context.feed.routes).clone(),
         sequencer: sequencer.get_status(),
-        archive: archiver.get_status(&context.feed),
+        archive: archiver.get_status(context),
         backup: backup_status.cloned(),
         origin_details: restore.get_origin_details(),
         has_full_disk: context.is_within_disk_reserve(),

@@ -113,6 +113,34 @@ pub struct ArchiveStatus {
     /// Each shard's oldest undeclared blocks that are intact neither in the archive nor on this node.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<crate::archive::ShardBlocks>,
+    /// Of the shards of this node. `None` while they have no object.
+    pub verification: Option<VerificationStatus>,
+}
+
+/// How long corruption of the archive's history objects can have gone unnoticed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct VerificationStatus {
+    /// False until the scrub has completed a pass of each shard.
+    pub is_complete: bool,
+    /// The time since the start of the oldest shard's last complete pass, or else of its first pass.
+    pub age_millis: u64,
+    pub max_age_millis: u64,
+}
+
+impl VerificationStatus {
+    /// Returns the status of the shards of both.
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            is_complete: self.is_complete && other.is_complete,
+            age_millis: self.age_millis.max(other.age_millis),
+            max_age_millis: self.max_age_millis.min(other.max_age_millis),
+        }
+    }
+
+    pub fn is_overdue(self) -> bool {
+        self.age_millis > self.max_age_millis
+    }
 }
 
 /// Totals since the node started.

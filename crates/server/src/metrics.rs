@@ -125,6 +125,21 @@ fn register_archive(registry: &mut Registry, archive: &ArchiveStatus) {
     registry.register("archive_lag_seconds", help, ConstGauge::new(lag_seconds));
     let help = "1 while the node has an archive error, which `status` describes";
     registry.register("archive_error", help, ConstGauge::new(u64::from(archive.error.is_some())));
+    if let Some(verification) = archive.verification {
+        let create_gauge = |millis| ConstGauge::new(millis as f64 / 1e3);
+        let help = "The age of the oldest verification of an archive object of the node's shards";
+        registry.register(
+            "archive_verification_age_seconds",
+            help,
+            create_gauge(verification.age_millis),
+        );
+        let help = "The node's max_verification_age";
+        registry.register(
+            "archive_max_verification_age_seconds",
+            help,
+            create_gauge(verification.max_age_millis),
+        );
+    }
 }
 
 fn register_distributions(registry: &mut Registry, counters: &NodeCounters) {

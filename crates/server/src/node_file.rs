@@ -10,7 +10,7 @@ use mergeledger_transport::{Credentials, parse_secret_toml};
 use mergeledger_types::{NodeId, Principal};
 use serde::{Deserialize, Serialize};
 
-use crate::{RereplicationTimeout, ServerError};
+use crate::{DurationSetting, ServerError};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,13 +27,15 @@ pub struct NodeFile {
     /// The memory for the filters of random IDs. The default follows from the machine's memory.
     pub history_cache_mib: Option<NonZeroU32>,
     /// Applies to the whole cluster while this node leads the sequencer.
-    pub rereplication_timeout: Option<RereplicationTimeout>,
+    pub rereplication_timeout: Option<DurationSetting>,
     /// Has no effect. Files of version 0.2 may set it.
     pub speed_placement: Option<bool>,
     /// Receives history and backups. All nodes must name the same archive.
     pub archive: Option<ArchiveUrl>,
     /// Above this size, the node deletes its oldest history that `archive` holds.
     pub local_history_mib: Option<NonZeroU32>,
+    /// The scrubs read all history within this time. An older verification makes the cluster degraded.
+    pub max_verification_age: Option<DurationSetting>,
     /// Must be identical on all nodes that found a cluster.
     #[serde(with = "embedded_json")]
     pub genesis: ClusterConfig,
@@ -116,6 +118,7 @@ mod tests {
             rereplication_timeout: Some("90s".parse().unwrap()),
             archive: Some("s3://bucket/prefix".parse().unwrap()),
             local_history_mib: NonZeroU32::new(4096),
+            max_verification_age: Some("90d".parse().unwrap()),
             genesis: ClusterConfig::new(
                 cluster_id,
                 nodes,
@@ -164,7 +167,7 @@ mod tests {
         for value in ["999ms", "300", "-5m", ""] {
             let text = format!("id = 1\nrereplication_timeout = {value:?}");
             let expected = format!(
-                "line 2: rereplication_timeout must be a duration of at least 1s, such as \"5m\", \
+                "line 2: the value must be a duration of at least 1s, such as \"5m\", \
                  got {value:?}"
             );
             assert_eq!(NodeFile::parse_text(&text).unwrap_err(), expected);

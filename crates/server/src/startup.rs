@@ -131,6 +131,9 @@ fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions
         limits.limit_local_history(u64::from(history_mib.get()) << 20, &file.genesis);
     }
 
+    if let Some(age) = file.max_verification_age {
+        limits.scrub.max_verification_age = age.into();
+    }
     if let Some(timeout) = file.rereplication_timeout {
         limits.sequencer.rereplication_timeout = timeout.into();
     }

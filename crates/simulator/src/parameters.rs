@@ -175,6 +175,7 @@ fn draw_limits(random: &mut Random) -> NodeLimits {
         step_bytes: random.draw_log_uniform(2048..=1 << 16),
         step_interval: random.draw_millis(20..=500),
         pass_interval: random.draw_millis(500..=10_000),
+        ..limits.scrub
     };
     limits.leased_log_bytes = random.choose_item(&[64 << 10, 4 << 30]);
     limits

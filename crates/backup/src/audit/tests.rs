@@ -167,19 +167,6 @@ fn periodic_audit_rereads_checkpoints_after_the_interval() {
     }
 }
 
-/// See `journal/bug-known-6-audit-misses-silent-corruption.md`.
-#[test]
-#[should_panic(expected = "known-6: a corrupt block is restorable")]
-fn known_bug_object_that_is_corrupted_after_its_last_read_counts_as_restorable() {
-    let (directory, archive) = create_archive();
-    let point = write_large_chain(&archive, 3);
-    let mut auditor = Auditor::new(archive, LINEAGE);
-    auditor.audit_point(&point, true).unwrap();
-    flip_last_bit(&get_object_path(directory.path(), 2), |time| time);
-    let limit = find_periodic_limit(&mut auditor, &point);
-    assert!(limit.is_some(), "known-6: a corrupt block is restorable");
-}
-
 #[test]
 fn periodic_audit_deletes_a_large_checkpoint_overwritten_after_its_verification() {
     let (directory, archive) = create_archive();

@@ -145,6 +145,7 @@ impl Deployment {
             speed_placement: None,
             archive,
             local_history_mib: node.local_history_mib,
+            max_verification_age: None,
             genesis: genesis.clone(),
             credentials: authority.issue_credentials_for_hosts(&Principal::Node(id), &hosts)?,
         };

@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
-use mergeledger_server::RereplicationTimeout;
+use mergeledger_server::DurationSetting;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
 use serde::{Deserialize, Deserializer, de::Error};
 
@@ -76,7 +76,7 @@ pub struct NodeSpecification {
     pub local_history_mib: Option<NonZeroU32>,
     /// Downtime after which a node's replicas are re-created; use one value on all nodes [default: 5m]
     #[arg(long, value_name = "DURATION")]
-    pub rereplication_timeout: Option<RereplicationTimeout>,
+    pub rereplication_timeout: Option<DurationSetting>,
     /// Has no effect; files and scripts of version 0.2 may set it
     #[arg(long, hide = true)]
     pub speed_placement: Option<bool>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
-use mergeledger_server::{NodeFile, RereplicationTimeout, count_available_cores};
+use mergeledger_server::{DurationSetting, NodeFile, count_available_cores};
 
 use super::ports::reserve_ports;
 use crate::deployment::{NodeSpecification, Topology};
@@ -33,7 +33,7 @@ pub struct LocalLayout {
     pub workers: Option<NonZeroUsize>,
     /// Downtime after which a node's replicas are re-created in its row [default: 5m]
     #[arg(long, value_name = "DURATION")]
-    pub rereplication_timeout: Option<RereplicationTimeout>,
+    pub rereplication_timeout: Option<DurationSetting>,
     /// Directory or s3://BUCKET/PREFIX for history and backups; later starts keep it
     #[arg(long, value_name = "URL", value_parser = ArchiveUrl::parse_argument)]
     pub archive: Option<ArchiveUrl>,

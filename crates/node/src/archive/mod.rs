@@ -11,7 +11,7 @@ mod schedule;
 mod scrub;
 mod upload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,7 +40,6 @@ use crate::context::Context;
 use crate::lane::{Lane, ShardWork};
 use crate::replica::Replica;
 use crate::replica_set::ReplicaSet;
-use crate::sequencer_view::SequencerView;
 
 /// Votes and errors appear only when a job ends, and siblings take over a step without a vote.
 const MAX_UPLOAD_JOB_TASK_COUNT: usize = 4;
@@ -113,7 +112,8 @@ impl Archiver {
         std::mem::take(&mut self.votes)
     }
 
-    pub fn get_status(&self, feed: &SequencerView) -> Option<ArchiveStatus> {
+    pub fn get_status(&self, context: &Context) -> Option<ArchiveStatus> {
+        let feed = &context.feed;
         let archived_block = feed.archive.find_complete_block();
         let lag_block_count = feed.last_block.0.saturating_sub(archived_block.0);
         let lacks_setting = self.archive.is_none() && !feed.archive.shards.is_empty();
@@ -123,6 +123,7 @@ impl Archiver {
             archived_block,
             lag_millis: lag_block_count * feed.config.block_interval.as_millis() as u64,
             error,
+            verification: self.scrub.get_status(context),
             losses: self.shards.values().filter_map(|shard| shard.repairs.lost_blocks).collect(),
         })
     }
@@ -155,6 +156,7 @@ impl Archiver {
                 self.shards.entry(shard).or_default().repairs.request_check(block.into())
             }
             ArchiveMessage::TailThrough(block) => self.raise_tail_block(shard, block),
+            ArchiveMessage::ScrubbedSince(micros) => self.scrub.record_complete_pass(shard, micros),
             ArchiveMessage::VerifyThrough(block) => {
                 self.handovers.handle_request((from, block), replica, context)
             }
@@ -211,7 +213,7 @@ impl Archiver {
         let has_replica = |shard| replicas.iter().any(|replica| replica.get_shard_id() == shard);
         self.errors.remove_obsolete_errors(has_replica, context);
         let mut tasks = self.create_maintenance_tasks(lineage, replicas, context);
-        tasks.extend(self.create_scrub_task(lineage, replicas, context));
+        tasks.extend(self.create_scrub_tasks(lineage, replicas, context));
         tasks
     }
 
@@ -330,29 +332,37 @@ impl Archiver {
         })
     }
 
-    fn create_scrub_task(
+    fn create_scrub_tasks(
         &mut self,
         lineage: Lineage,
         replicas: &ReplicaSet,
         context: &mut Context,
-    ) -> Option<ArchiveWork> {
-        self.archive.as_ref()?;
-        let has_object = |shard| context.feed.archive.get_position(shard).object_block.0 > 0;
+    ) -> Vec<ArchiveWork> {
+        if self.archive.is_none() {
+            return Vec::new();
+        }
+        let mut shards = BTreeSet::from_iter(replicas.iter().map(Replica::get_shard_id));
+        shards.retain(|&shard| context.feed.archive.get_position(shard).object_block.0 > 0);
         let mut stores = replicas.collect_current_stores(context);
-        stores.retain(|&shard, _| is_scrubbing_replica(shard, context) && has_object(shard));
+        stores.retain(|&shard, _| is_scrubbing_replica(shard, context) && shards.contains(&shard));
         let scrub = &mut self.scrub;
-        scrub.finish_passes(context);
+        stores.keys().for_each(|&shard| scrub.finish_complete_pass(shard, context));
+        scrub.update_verifications(shards, context);
         // The new backup depends on all earlier objects.
         let requested_block = context.feed.archive.requested_block;
         if std::mem::replace(&mut self.requested_block, requested_block) < requested_block {
             stores.keys().for_each(|&shard| scrub.resume_shard(shard));
         }
-        let shard = scrub.choose_shard(context.now, stores.keys().copied())?;
-        let chain = context.feed.get_recorded_chain(lineage, shard);
+        stores.keys().for_each(|&shard| scrub.start_due_pass(shard, context));
+        let due_shards = scrub.choose_shards(stores.keys().copied().collect(), context);
         let has_loss = |shard| self.shards.get(&shard).is_some_and(|it| it.repairs.has_loss());
-        let run_step = scrub.create_step((shard, stores[&shard].clone()), chain, has_loss);
-        let block = scrub.get_position(shard).block;
-        Some(create_task(shard, move || ArchiveEvent::Scrubbed(block, run_step())))
+        let create_step_task = |shard| {
+            let chain = context.feed.get_recorded_chain(lineage, shard);
+            let run_step = scrub.create_step((shard, stores[&shard].clone()), chain, has_loss);
+            let block = scrub.get_position(shard).block;
+            create_task(shard, move || ArchiveEvent::Scrubbed(block, run_step()))
+        };
+        due_shards.into_iter().map(create_step_task).collect()
     }
 
     pub fn handle_event(&mut self, shard: ShardId, event: ArchiveEvent, context: &mut Context) {

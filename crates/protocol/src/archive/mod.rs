@@ -46,6 +46,8 @@ pub enum ArchiveMessage {
     VerifiedThrough(BlockNumber),
     /// The sender has written a tail that ends with this block. A lost one only causes a second upload.
     TailThrough(BlockNumber),
+    /// A replica has read every object of the shard since this block time, in microseconds.
+    ScrubbedSince(u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

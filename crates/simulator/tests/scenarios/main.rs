@@ -34,6 +34,7 @@ mod relay;
 mod retention;
 mod routes;
 mod scrub;
+mod scrub_rate;
 mod summaries;
 mod timeouts;
 mod votes;

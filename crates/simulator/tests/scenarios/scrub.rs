@@ -40,6 +40,7 @@ fn create_scrub_parameters(row_count: u8, seed: u64) -> ClusterParameters {
         step_bytes: 4096,
         step_interval: Duration::from_millis(100),
         pass_interval: Duration::from_secs(1),
+        ..limits.scrub
     };
     parameters
 }
