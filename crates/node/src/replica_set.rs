@@ -280,6 +280,8 @@ impl ReplicaSet {
     /// The scrub waits for a replica that is recovering, so a restart makes it skip no shard.
     fn create_scrub_task(&mut self, context: &mut Context) -> Option<ReplicaTask> {
         let first_shard = self.scrub.get_due_shard(context.now)?;
+        let stores = self.replicas.values().filter_map(Replica::get_store);
+        self.scrub.update_rate(stores, context.feed.config.block_interval);
         if let Some((_, replica)) = self.replicas.range_mut(first_shard..).next() {
             return replica.create_scrub_task(&mut self.scrub, context);
         }

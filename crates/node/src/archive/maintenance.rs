@@ -9,6 +9,10 @@ use super::schedule::is_archive_behind;
 use crate::context::Context;
 use crate::replica::Replica;
 
+/// A step of a handover ends with the link that reaches either limit.
+const MAX_HANDOVER_LINK_COUNT: usize = 16;
+const MAX_HANDOVER_BYTES: u64 = 8 << 20;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CheckReason {
     Repair,
@@ -26,9 +30,40 @@ pub(super) enum MaintenanceStep {
 
 pub(crate) enum StepResult {
     Completed,
-    CheckedLink(CheckReason, BlockNumber, LinkCheck),
+    /// Each check has the block at which it started.
+    CheckedLinks(CheckReason, Vec<(BlockNumber, LinkCheck)>),
     DeletedBytes(u64),
-    UpdatedIdFilters { has_more_work: bool },
+    UpdatedIdFilters {
+        has_more_work: bool,
+    },
+}
+
+/// Checks the link at `position`, and the following ones while `store` holds their first blocks. With
+/// one small object per step, a move would wait for the lane once per object.
+fn check_held_links(
+    store: &ShardStore,
+    chain: RecordedChain,
+    mut position: ChainPosition,
+) -> Result<Vec<(BlockNumber, LinkCheck)>, StorageError> {
+    store.check_archive_markers(chain)?;
+    let (mut checks, mut verified_bytes) = (Vec::new(), 0);
+    loop {
+        let check = match store.check_archive_link(chain, position) {
+            // The next step starts with this link, and reports its error.
+            Err(_) if !checks.is_empty() => return Ok(checks),
+            result => result?,
+        };
+        let block = std::mem::replace(&mut position, check.next_cursor.into()).block;
+        verified_bytes += check.verified_bytes;
+        checks.push((block, check));
+        if checks.len() == MAX_HANDOVER_LINK_COUNT
+            || verified_bytes >= MAX_HANDOVER_BYTES
+            || position.block > chain.end.object_block
+            || store.find_next_held_block(position.block) != Some(position.block)
+        {
+            return Ok(checks);
+        }
+    }
 }
 
 /// A paced deletion is slow, so it runs alone, and only if no other step is due.
@@ -46,12 +81,13 @@ impl MaintenanceStep {
 
     pub fn run_step(self, store: &ShardStore) -> Result<StepResult, StorageError> {
         Ok(match self {
-            Self::CheckLink(reason, chain, position) => {
-                if reason == CheckReason::Handover {
-                    store.check_archive_markers(chain)?;
-                }
+            Self::CheckLink(CheckReason::Repair, chain, position) => {
                 let check = store.check_archive_link(chain, position)?;
-                StepResult::CheckedLink(reason, position.block, check)
+                StepResult::CheckedLinks(CheckReason::Repair, vec![(position.block, check)])
+            }
+            Self::CheckLink(CheckReason::Handover, chain, position) => {
+                let checks = check_held_links(store, chain, position)?;
+                StepResult::CheckedLinks(CheckReason::Handover, checks)
             }
             Self::RepairCatalog { has_siblings } => {
                 store.repair_catalog(has_siblings).map(|()| StepResult::Completed)?

@@ -383,11 +383,13 @@ impl Archiver {
                 let state = self.shards.entry(shard).or_default();
                 match self.errors.record_result(shard, ErrorSource::Maintenance, result, context) {
                     None => state.retry_time = retry_time,
-                    Some(StepResult::CheckedLink(reason, block, check)) => {
-                        if reason == CheckReason::Handover {
-                            self.handovers.record_check(shard, &check);
+                    Some(StepResult::CheckedLinks(reason, checks)) => {
+                        for (block, check) in checks {
+                            if reason == CheckReason::Handover {
+                                self.handovers.record_check(shard, &check);
+                            }
+                            self.record_link_check(shard, block, check, context);
                         }
-                        self.record_link_check(shard, block, check, context);
                     }
                     Some(StepResult::DeletedBytes(byte_count)) => {
                         context.counters.deleted_history_bytes += byte_count

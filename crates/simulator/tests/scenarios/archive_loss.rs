@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
@@ -126,23 +126,27 @@ fn removed_node_repairs_the_archive_with_the_last_copy() {
 
 #[test]
 fn removal_waits_for_a_slow_repair() {
-    run_custom_scenario(|seed| create_unscrubbed_parameters(seed, Some(1)), |ledger| {
-        let holder = NodeId(2);
-        restart_with_limit(&mut ledger.cluster, holder, LARGE_LIMIT);
-        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
-        ledger.decide_operations(create_skewed_payments(ledger, 40, 0));
-        ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
-        let id = list_shard_objects(&ledger.cluster).pop().unwrap();
-        run_payments(ledger, 20);
-        assert!(NODES.iter().all(|&it| has_deleted(&ledger.cluster, it, id) == (it != holder)));
-        // The destination needs no filter for these IDs, so it does not read their objects.
-        ledger.cluster.run_for(Duration::from_secs(125));
-        let action = NodeAction::SetLaneDelay(Lane::ArchiveMaintenance, Duration::from_secs(10));
-        ledger.cluster.apply_to_node(holder, action);
-        corrupt_last_page(&ledger.cluster, id);
-        replace_node(ledger, holder);
-        assert!(is_intact(&ledger.cluster, id));
-    });
+    run_custom_scenario(
+        |seed| create_unscrubbed_parameters(seed, Some(1)),
+        |ledger| {
+            let holder = NodeId(2);
+            restart_with_limit(&mut ledger.cluster, holder, LARGE_LIMIT);
+            ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
+            ledger.decide_operations(create_skewed_payments(ledger, 40, 0));
+            ledger.cluster.wait_until_archived(ledger.cluster.get_last_cut_block());
+            let id = list_shard_objects(&ledger.cluster).pop().unwrap();
+            run_payments(ledger, 20);
+            assert!(NODES.iter().all(|&it| has_deleted(&ledger.cluster, it, id) == (it != holder)));
+            // The destination needs no filter for these IDs, so it does not read their objects.
+            ledger.cluster.run_for(Duration::from_secs(125));
+            let action =
+                NodeAction::SetLaneDelay(Lane::ArchiveMaintenance, Duration::from_secs(10));
+            ledger.cluster.apply_to_node(holder, action);
+            corrupt_last_page(&ledger.cluster, id);
+            replace_node(ledger, holder);
+            assert!(is_intact(&ledger.cluster, id));
+        },
+    );
 }
 
 #[test]

@@ -292,13 +292,13 @@ fn tie_retains_the_messages_for_a_late_follower() {
 }
 
 /// The leader slows down while a sibling still follows after a pause.
-fn check_slow_leader_beside_follower(node_count: u32) {
-    for slowdown in [600, 899, 1400, 2108, 3000, 5000] {
+fn check_slow_leader_beside_follower(node_count: u32, pause_millis: u64, slowdowns: &[u32]) {
+    for &slowdown in slowdowns {
         run_scenario(node_count, |ledger| {
             let leader = ledger.cluster.find_leader().unwrap();
             let follower = list_replicas(&ledger.cluster, leader)[1];
             for (action, millis) in
-                [(NodeAction::Pause, 2000), (NodeAction::Resume, 250 * ledger.seed)]
+                [(NodeAction::Pause, pause_millis), (NodeAction::Resume, 250 * ledger.seed)]
             {
                 ledger.cluster.apply_to_node(follower, action);
                 ledger.run_load(Duration::from_millis(millis));
@@ -316,5 +316,20 @@ fn check_slow_leader_beside_follower(node_count: u32) {
 /// The trigger of sweep-4.
 #[test]
 fn slow_leader_beside_a_follower_keeps_the_outage_latency() {
-    [3, 5].into_iter().for_each(check_slow_leader_beside_follower);
+    for node_count in [3, 5] {
+        check_slow_leader_beside_follower(node_count, 2000, &[600, 899, 1400, 2108, 3000, 5000]);
+    }
+}
+
+/// sweep-4. Few runs exceed the limit, so the test ends at the first that does.
+#[test]
+#[should_panic(expected = "a payment took")]
+fn known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause() {
+    for (node_count, pause_millis) in [(3, 1000), (3, 3500), (5, 1000), (5, 3500)] {
+        check_slow_leader_beside_follower(
+            node_count,
+            pause_millis,
+            &[700, 899, 1400, 1800, 2108, 2600],
+        );
+    }
 }
