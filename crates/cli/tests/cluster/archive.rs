@@ -18,8 +18,14 @@ pub fn create_cluster_with_deleted_history(
     cluster
         .run_json("bench --quiet --accounts 2000 --rate 40k --duration 4s --random-id-percent 20");
     let content = LedgerContent::read(&cluster);
+    delete_local_history(&cluster, &get_url(&cluster));
+    (cluster, content)
+}
+
+/// Restarts a cluster that has no archive with one at `url`, and with 1 MiB of local history.
+pub fn delete_local_history(cluster: &TestCluster, url: &str) {
     cluster.run_json("local stop --directory .");
-    let settings = format!("archive = {:?}\nlocal_history_mib = 1\n", get_url(&cluster));
+    let settings = format!("archive = {url:?}\nlocal_history_mib = 1\n");
     for name in NODES.map(|node| format!("node-{node}.toml")) {
         cluster.write_file(&name, settings.clone() + &cluster.read_file(&name));
     }
@@ -28,7 +34,6 @@ pub fn create_cluster_with_deleted_history(
     wait_until("every node has deleted history", || {
         cluster.get_node_statuses().iter().all(|status| status.counters.deleted_history_bytes > 0)
     });
-    (cluster, content)
 }
 
 fn assert_history_is_intact(cluster: &TestCluster, content: &LedgerContent) {

@@ -32,6 +32,7 @@ mod malformed_files;
 mod membership;
 mod memos;
 mod operations;
+mod parent_search;
 mod period_limits;
 mod releases;
 mod request_checks;

@@ -36,6 +36,8 @@ pub(crate) struct CutSource {
 pub(super) struct LoadedBlock {
     pub input: BlockInput,
     pub layout: BlockLayout,
+    /// The lowest checked block of the entries that are not skipped.
+    pub checked_block: BlockNumber,
 }
 
 pub(super) struct DecodedEntries {
@@ -71,8 +73,11 @@ impl CutSource {
         } = self;
         let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
         let decoded = decode_entries(log_reader, cut.get_shard_ranges(shard).to_vec(), entries)?;
+        let oldest_block = block.saturating_sub(id_window);
         let (unchecked, skipped_indices) =
-            decoded.classify_indices(block.saturating_sub(id_window), last_stored_block);
+            decoded.classify_indices(oldest_block, last_stored_block);
+        let checked_blocks = decoded.checked_blocks.iter().flatten().copied();
+        let checked_block = checked_blocks.filter(|&it| it >= oldest_block).min().unwrap_or(block);
         let DecodedEntries { mut operations, layout, has_expiry_trigger, .. } = decoded;
         if let Some(alter_operations) = fault {
             alter_operations(&mut operations);
@@ -89,7 +94,7 @@ impl CutSource {
             has_expiry_trigger,
             max_open_hold_count,
         };
-        Ok(LoadedBlock { input, layout })
+        Ok(LoadedBlock { input, layout, checked_block })
     }
 }
 

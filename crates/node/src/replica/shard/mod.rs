@@ -16,7 +16,7 @@ use mergeledger_executor::{FinishedBlock, HashSeed, Inbox, Outbox, Progress, Sha
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::{decode_prefix, encode_into};
 use mergeledger_storage::{LogReader, ShardStore, Store};
-use mergeledger_types::{BlockNumber, MonotonicTime, ShardCount, ShardId};
+use mergeledger_types::{BlockNumber, FamilyRecords, MonotonicTime, ShardCount, ShardId};
 
 pub(crate) use self::error::ShardError;
 pub(crate) use self::input::CutSource;
@@ -150,11 +150,13 @@ impl Shard {
     /// Stages the next block without the pipeline, and returns its messages of step 0.
     pub fn begin_block(&self, source: CutSource) -> Result<Outbox, ShardError> {
         let previous_block = source.cut.block.saturating_sub(1);
-        let LoadedBlock { input, layout } =
+        let LoadedBlock { input, layout, checked_block } =
             source.load_block(&self.log_reader, &self.store, previous_block)?;
         let mut state = self.lock_state();
+        let records = self.find_parent_records(&state.ledger, &input.operations, checked_block)?;
+        let records = FamilyRecords::new(&records);
         state.staged_layout = layout;
-        Ok(state.ledger.begin_block(input, &find_parent_state))
+        Ok(state.ledger.begin_block(input, &|it| records.find_parent_state(it, None)))
     }
 
     /// Drops any staged block, and applies the logged effects of the next one.
@@ -236,13 +238,6 @@ impl Shard {
             account_table_bytes: state.ledger.get_memory_bytes(),
         }
     }
-}
-
-// PENDING(settle): fold the records of the ID window into the state.
-fn find_parent_state(
-    settlement: &mergeledger_types::Settlement,
-) -> Result<mergeledger_types::ParentState, mergeledger_types::RefusalReason> {
-    mergeledger_types::FamilyRecords::default().find_parent_state(settlement, None)
 }
 
 impl ShardState {

@@ -1,6 +1,10 @@
 //! What the ledger and the ID window know about the parents of settlements.
 
-use mergeledger_types::{BlockNumber, PaymentId};
+use mergeledger_executor::ShardLedger;
+use mergeledger_storage::StorageError;
+use mergeledger_types::{
+    BlockNumber, OperationTable, PaymentId, StoredOperation, list_parent_lookup_ids,
+};
 
 use super::Shard;
 use crate::ingest::LookupScope;
@@ -9,10 +13,39 @@ impl Shard {
     /// Returns any of `ids` that are open holds at `block` or later.
     pub fn find_open_holds(
         &self,
-        _ids: &[PaymentId],
-        _block: BlockNumber,
-        _scope: LookupScope,
+        ids: &[PaymentId],
+        block: BlockNumber,
+        scope: LookupScope,
     ) -> Vec<PaymentId> {
-        Vec::new() // PENDING(settle)
+        // The holder of the lock has a lower priority than a check in memory. Without an answer,
+        // that check finds a recent hold in history, and passes an older one to the next scope.
+        let state = match scope {
+            LookupScope::Memory => self.state.try_lock().ok(),
+            LookupScope::Disk | LookupScope::Archive => Some(self.lock_state()),
+        };
+        let Some(state) = state.filter(|it| it.ledger.get_block() >= block) else {
+            return Vec::new();
+        };
+        ids.iter().copied().filter(|&id| state.ledger.find_open_hold(id).is_some()).collect()
+    }
+
+    /// Returns the records that make the parent states of the next block exact. Those of its
+    /// `operations` cover `checked_block`, and a deferred one is from within the ledger's last block.
+    pub(super) fn find_parent_records(
+        &self,
+        ledger: &ShardLedger,
+        operations: &OperationTable,
+        checked_block: BlockNumber,
+    ) -> Result<Vec<StoredOperation>, StorageError> {
+        let parents = ledger.list_settlements(operations).map(|settlement| settlement.parent);
+        let ids = list_parent_lookup_ids(parents.filter(|&id| ledger.find_open_hold(id).is_none()));
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let last_block = ledger.get_block();
+        let hits = self
+            .store
+            .find_operations_in_range(&ids, last_block.min(checked_block + 1)..=last_block)?;
+        Ok(hits.into_iter().map(|hit| hit.1).collect())
     }
 }

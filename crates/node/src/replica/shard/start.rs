@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use mergeledger_executor::{IdSet, Inbox, Outbox, StartedBlock};
-use mergeledger_types::{Body, MonotonicTime};
+use mergeledger_types::{BlockNumber, Body, FamilyRecords, MonotonicTime};
 
 use super::input::LoadedBlock;
 use super::{CutSource, Shard, ShardError, StepResult};
@@ -18,6 +18,7 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 pub(crate) struct QueuedBlock {
     started: StartedBlock,
     layout: BlockLayout,
+    checked_block: BlockNumber,
     pub rare_paths: RarePaths,
 }
 
@@ -57,7 +58,7 @@ impl Shard {
         let covered_block = finished_block + u64::from(previous_ids.is_some());
         assert_eq!(covered_block + 1, block, "ID window of shard {} has a gap", self.id);
 
-        let LoadedBlock { input, layout } =
+        let LoadedBlock { input, layout, checked_block } =
             source.load_block(&self.log_reader, &self.store, finished_block)?;
         let (operations, rows) = (&input.operations, input.operations.get_rows());
         let is_update =
@@ -74,13 +75,13 @@ impl Shard {
         );
         let earlier_ids = Vec::from_iter(deferred_ids.into_iter().chain(previous_ids));
         let (started, outbox) = starter.start_block(input, &earlier_ids);
-        Ok(Some((Box::new(QueuedBlock { started, layout, rare_paths }), outbox)))
+        Ok(Some((Box::new(QueuedBlock { started, layout, checked_block, rare_paths }), outbox)))
     }
 
     /// Stages the next block, and handles its step 0.
     pub fn stage_block(
         &self,
-        QueuedBlock { started, layout, .. }: QueuedBlock,
+        QueuedBlock { started, layout, checked_block, .. }: QueuedBlock,
         mut inbox: Inbox,
         deferred_demands: &Inbox,
         now: MonotonicTime,
@@ -88,7 +89,10 @@ impl Shard {
         let mut state = self.lock_state();
         let (ids, previous_block) = (started.list_unresolved_ids(), state.ledger.get_block());
         let stored = self.store.find_operations_in_range(&ids, previous_block..=previous_block)?;
-        state.ledger.stage_block(started, &stored, &super::find_parent_state);
+        let records =
+            self.find_parent_records(&state.ledger, started.get_operations(), checked_block)?;
+        let records = FamilyRecords::new(&records);
+        state.ledger.stage_block(started, &stored, &|it| records.find_parent_state(it, None));
         state.staged_layout = layout;
         drop(state);
         #[cfg(feature = "planted-bugs")]
