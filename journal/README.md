@@ -11,6 +11,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [shard-cost](shard-cost.md) | What does a larger shard count cost? |
 | | [netting](netting.md) | How does a block spend its own credits, and answer after two rounds? |
 | | [sweeps](sweeps.md) | How does a payment take whatever fits, without demanding everything? |
+| | [holds](holds.md) | How do settlements share a remainder, and how does an idle ledger release expired holds? |
 | | [one-record](one-record.md) | How does history state what happened, and keep the bytes of old records? |
 | | [period-limits](period-limits.md) | How do daily and monthly caps merge, reset and survive a restore? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |

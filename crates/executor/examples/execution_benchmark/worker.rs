@@ -80,7 +80,7 @@ impl Worker<'_> {
                 stored: Vec::new(),
                 skipped_indices: Vec::new(),
                 has_expiry_trigger: false,
-                max_open_hold_count: 0,
+                max_open_hold_count: u32::MAX,
             };
             let mut duration = Duration::ZERO;
             outboxes.push(measure_call(&mut duration, || {

@@ -29,6 +29,9 @@ pub enum WorkloadName {
     Payroll,
     /// `peak` in which a third of the wallets are nearly empty.
     Refusals,
+    /// Half are holds of wallets. The others capture those of the previous block for a hot account, or
+    /// void one in ten.
+    Holds,
 }
 
 #[derive(PartialEq, Eq)]
@@ -168,6 +171,9 @@ impl Workload {
         let Arguments { workload, payments, shards, .. } = self.arguments;
         let mut operations = OperationTable::default();
         operations.reserve_rows(payments * 11 / 10);
+        if workload == WorkloadName::Holds {
+            return self.generate_holds(shard, block, rng);
+        }
         for _ in 0..payments {
             let body = self.generate_transfer(rng);
             let operation = Operation { id: generate_id(block, rng), body };
@@ -184,6 +190,24 @@ impl Workload {
                 id: generate_id(block, rng),
                 body: self.build_opening_mint(number),
             });
+        }
+        operations
+    }
+
+    fn generate_holds(&self, shard: u16, block: BlockNumber, rng: &mut StdRng) -> OperationTable {
+        let mut operations = OperationTable::default();
+        for index in 0..self.arguments.payments as u128 / 2 {
+            let [id, parent] = [block.0, block.0 - 1]
+                .map(|block| PaymentId(u128::from(block) << 80 | u128::from(shard) << 32 | index));
+            let wallet = get_account_id(self.generate_wallet_number(rng));
+            let body = Body::Hold(Hold::new(wallet, 1000, ASSET, Expiry::AfterSeconds(900)));
+            operations.push_operation(Operation { id, body });
+            let payee = get_account_id(rng.random_range(0..HOT_ACCOUNT_COUNT));
+            let action = match rng.random_bool(0.1) {
+                true => SettlementAction::Void,
+                false => SettlementAction::create_capture(payee, None),
+            };
+            operations.push_operation(Settlement::new(parent, id, action).into_operation());
         }
         operations
     }
