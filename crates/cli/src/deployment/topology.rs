@@ -23,6 +23,8 @@ const DEFAULT_HTTP_PORT: u16 = 7401;
 /// Each shard costs CPU time in every block, and the count bounds a row's growth. See
 /// `journal/payment-cost.md`.
 const DEFAULT_SHARDS_PER_NODE: usize = 12;
+/// Half of what a shard can store, because a restore into fewer shards joins their holds.
+const MAX_OPEN_HOLDS_PER_SHARD: u32 = 16_000_000;
 const MIN_DEFAULT_SHARD_COUNT: usize = 60;
 const LARGE_ROW_SHARD_COUNT: usize = 240;
 /// From this row size on, nodes for the sequencer alone cost at most a few percent of the capacity.
@@ -35,6 +37,7 @@ pub struct Topology {
     pub shard_count: Option<NonZeroU16>,
     #[serde(default, with = "humantime_serde")]
     pub block_interval: Option<Duration>,
+    pub max_open_holds_per_shard: Option<u32>,
     #[serde(default, deserialize_with = "deserialize_archive")]
     pub archive: Option<ArchiveUrl>,
     /// Node IDs count from 1 in this order.
@@ -195,6 +198,12 @@ impl Topology {
             block_interval,
         );
         config.spread_siblings();
+        config.max_open_holds_per_shard = self.max_open_holds_per_shard;
+        let hold_count = config.get_max_open_hold_count();
+        ensure!(
+            hold_count <= MAX_OPEN_HOLDS_PER_SHARD,
+            "max_open_holds_per_shard must be at most {MAX_OPEN_HOLDS_PER_SHARD}, got {hold_count}"
+        );
         Ok(config)
     }
 
@@ -291,6 +300,7 @@ mod tests {
     fn each_zone_is_one_row() {
         let genesis = create_genesis(
             "block_interval = '50ms'
+             max_open_holds_per_shard = 7
              nodes = [{host = 'a', zone = 'y'}, {host = 'b', zone = 'x'}, {host = '::1', zone = 'z'},
                       {host = 'd', zone = 'x', port = 9, sequencer_only = true}]",
         );
@@ -298,6 +308,7 @@ mod tests {
         let nodes = genesis.nodes.iter().map(|node| (node.row, node.address.as_str()));
         assert!(nodes.eq([(1, "a:7400"), (0, "b:7400"), (2, "[::1]:7400"), (0, "d:9")]));
         assert_eq!(genesis.block_interval, Duration::from_millis(50));
+        assert_eq!(genesis.get_max_open_hold_count(), 7);
         assert!(genesis.shards.iter().all(|shard| shard.replicas == [2, 1, 3].map(NodeId)));
     }
 
@@ -356,6 +367,7 @@ mod tests {
             ("row_count = 3\nnodes = [{host = 'a'}]", "needs a node"),
             ("nodes = [{host = 'a'}, {host = 'b'}]", "set `row_count = 1`"),
             ("nodes = [{host = '127.0.0.1'}]", "set `row_count = 1`"),
+            ("max_open_holds_per_shard = 16000001\nnodes = [{host = 'a'}]", "at most 16000000"),
             ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
             ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
             ("nodes = [{host = 'a', rereplication_timeout = '0s'}]", "at least 1s"),

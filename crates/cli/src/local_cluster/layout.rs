@@ -62,6 +62,7 @@ impl LocalLayout {
             row_count: self.rows.or((node_count < 3).then_some(1)),
             shard_count: self.shards,
             block_interval: self.block_interval,
+            max_open_holds_per_shard: None,
             archive: self.archive.clone(),
             nodes: reserve_ports(2 * node_count)?.chunks(2).map(create_node).collect(),
         })

@@ -26,9 +26,13 @@ pub struct HoldIndex {
     seed: HashSeed,
 }
 
+fn count_initial_entries(slot_count: usize) -> usize {
+    MIN_CAPACITY + slot_count * 100 / INITIAL_LOAD_PERCENT
+}
+
 impl HoldIndex {
-    pub fn new(seed: HashSeed) -> Self {
-        Self { entries: vec![0; MIN_CAPACITY], seed }
+    pub fn with_capacity(slot_count: usize, seed: HashSeed) -> Self {
+        Self { entries: vec![0; count_initial_entries(slot_count)], seed }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -79,7 +83,7 @@ impl HoldIndex {
 
     #[cold]
     fn rebuild_entries(&mut self, slot_count: usize, get_id: impl Fn(Slot) -> PaymentId) {
-        let mut capacity = MIN_CAPACITY + slot_count * 100 / INITIAL_LOAD_PERCENT;
+        let mut capacity = count_initial_entries(slot_count);
         loop {
             self.entries = vec![0; capacity];
             if (0..slot_count as Slot).all(|slot| self.try_insert(get_id(slot), slot)) {

@@ -3,8 +3,7 @@
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, AssetId, MAX_AMOUNT, PaymentId};
 use serde::{Deserialize, Serialize};
-
-use crate::hash::chain_word;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const PAGE_HOLD_COUNT: usize = 256;
 
@@ -12,6 +11,9 @@ pub const PAGE_HOLD_COUNT: usize = 256;
 const PLACEMENT_BIT_COUNT: u32 = 53;
 const COUNT_BIT_COUNT: u32 = 10;
 const MICROS_PER_MILLI: u64 = 1000;
+
+pub const HOLD_WORD_COUNT: usize = 10;
+pub type HoldWords = [u64; HOLD_WORD_COUNT];
 
 /// The order of fields is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,18 +58,44 @@ impl OpenHold {
     }
 
     pub fn compute_hash(&self) -> u64 {
-        let words = [
+        hash_words(&self.to_words())
+    }
+
+    /// The order of the words is part of the disk format.
+    pub fn to_words(self) -> HoldWords {
+        let [payee_word, low_word, high_word] = self.get_optional_words();
+        [
             self.id.0 as u64,
             (self.id.0 >> 64) as u64,
             self.from.0,
             self.remainder,
             self.placed_at_micros,
-            self.expires_at_micros,
+            self.expires_at_micros.wrapping_sub(self.placed_at_micros),
             u64::from(self.asset.0) << 32
-                | u64::from(self.code) << 16
-                | u64::from(self.settlement_count),
-        ];
-        words.into_iter().chain(self.get_optional_words()).fold(1, chain_word)
+                | u64::from(self.settlement_count) << 16
+                | u64::from(self.code),
+            payee_word,
+            low_word,
+            high_word,
+        ]
+    }
+
+    pub fn from_words(words: HoldWords) -> Self {
+        let [low_id, high_id, from, remainder, placed_at_micros, lifetime, fields, optional @ ..] =
+            words;
+        let (to, reference) = split_optional_words(from, optional);
+        Self {
+            id: PaymentId(u128::from(high_id) << 64 | u128::from(low_id)),
+            from: AccountId(from),
+            to,
+            asset: AssetId((fields >> 32) as u32),
+            remainder,
+            code: fields as u16,
+            reference,
+            placed_at_micros,
+            expires_at_micros: placed_at_micros.wrapping_add(lifetime),
+            settlement_count: (fields >> 16) as u16,
+        }
     }
 
     /// Each is 0 for a hold without a payee or a reference.
@@ -75,6 +103,16 @@ impl OpenHold {
         let payee_word = self.to.map_or(0, |to| to.0 ^ self.from.0);
         [payee_word, self.reference as u64, (self.reference >> 64) as u64]
     }
+}
+
+#[inline]
+pub fn hash_words(words: &HoldWords) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+/// Returns the payee and the reference.
+fn split_optional_words(from: u64, [payee, low, high]: [u64; 3]) -> (Option<AccountId>, u128) {
+    ((payee != 0).then_some(AccountId(payee ^ from)), u128::from(high) << 64 | u128::from(low))
 }
 
 /// An expiry is a whole millisecond, or a whole number of them after the placement.
@@ -139,16 +177,17 @@ impl Page {
     pub fn get_hold(&self, row: usize) -> OpenHold {
         let Row { id, from, remainder, asset, code, .. } = self.rows[row];
         let (placed_at_micros, expires_at_micros, settlement_count) = self.rows[row].unpack_times();
-        let [payee_word, low_word, high_word] =
+        let words =
             self.optional_columns.each_ref().map(|column| column.as_ref().map_or(0, |it| it[row]));
+        let (to, reference) = split_optional_words(from, words);
         OpenHold {
             id: PaymentId(id),
             from: AccountId(from),
-            to: (payee_word != 0).then_some(AccountId(payee_word ^ from)),
+            to,
             asset: AssetId(asset),
             remainder,
             code,
-            reference: u128::from(high_word) << 64 | u128::from(low_word),
+            reference,
             placed_at_micros,
             expires_at_micros,
             settlement_count,

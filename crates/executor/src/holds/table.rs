@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{AssetId, PaymentId};
 
 use super::index::{HoldIndex, MAX_SLOT_COUNT, Slot};
-use super::page::{OpenHold, PAGE_HOLD_COUNT, Page};
+use super::page::{HOLD_WORD_COUNT, OpenHold, PAGE_HOLD_COUNT, Page, hash_words};
 use crate::hash::HashSeed;
 
 pub struct HoldTable {
@@ -30,7 +31,7 @@ impl HoldTable {
             pages: Vec::new(),
             expiry_bounds: Vec::new(),
             hold_count: 0,
-            index: HoldIndex::new(seed),
+            index: HoldIndex::with_capacity(0, seed),
             checksum: 0,
             remainders_by_asset: BTreeMap::new(),
         }
@@ -95,11 +96,14 @@ impl HoldTable {
 
     /// Adds `hold`, or replaces the one with its ID.
     pub fn put_hold(&mut self, hold: &OpenHold) {
+        let Some(slot) = self.find_slot(hold.id) else { return self.push_hold(hold) };
         self.add_to_totals(hold, 1);
-        if let Some(slot) = self.find_slot(hold.id) {
-            self.add_to_totals(&self.get_hold(slot), -1);
-            return self.store_hold(slot, hold);
-        }
+        self.add_to_totals(&self.get_hold(slot), -1);
+        self.store_hold(slot, hold);
+    }
+
+    fn push_hold(&mut self, hold: &OpenHold) {
+        self.add_to_totals(hold, 1);
         if self.hold_count.is_multiple_of(PAGE_HOLD_COUNT) {
             self.pages.push(Page::new());
             self.expiry_bounds.push(u64::MAX);
@@ -126,14 +130,21 @@ impl HoldTable {
         self.index.shrink_entries(self.hold_count, |slot| get_id(&self.pages, slot));
     }
 
+    /// Appends the number of holds, and then for each page a column of each of their words.
+    ///
     /// # Panics
     /// If the holds do not match their checksum.
     pub fn encode_holds(&self, output: &mut Vec<u8>) {
         encode_into(&self.hold_count, output);
-        let mut checksum = 0u64;
-        for hold in self.iter_holds() {
-            checksum = checksum.wrapping_add(hold.compute_hash());
-            encode_into(&hold, output);
+        let (mut checksum, mut holds) = (0u64, Vec::with_capacity(PAGE_HOLD_COUNT));
+        for (page_index, page) in self.pages.iter().enumerate() {
+            holds.clear();
+            let rows = 0..self.count_page_holds(page_index);
+            holds.extend(rows.map(|row| page.get_hold(row).to_words()));
+            checksum = holds.iter().map(hash_words).fold(checksum, u64::wrapping_add);
+            for word_index in 0..HOLD_WORD_COUNT {
+                encode_column(holds.iter().map(|words| words[word_index]), output);
+            }
         }
         assert!(
             checksum == self.checksum,
@@ -147,14 +158,23 @@ impl HoldTable {
         if !(1..=MAX_SLOT_COUNT).contains(&hold_count) {
             return Err(DecodeError::from_value("hold count", hold_count, 1..=MAX_SLOT_COUNT));
         }
-        for _ in 0..hold_count {
-            let hold: OpenHold = decode_prefix(input)?;
-            hold.validate()?;
-            table.put_hold(&hold);
+        table.index = HoldIndex::with_capacity(hold_count.min(input.len()), seed);
+        while table.hold_count < hold_count {
+            let row_count = (hold_count - table.hold_count).min(PAGE_HOLD_COUNT);
+            let mut columns = [Column::default(); HOLD_WORD_COUNT];
+            for column in &mut columns {
+                *column = Column::decode(input, row_count)?;
+            }
+            for row in 0..row_count {
+                let hold = OpenHold::from_words(columns.map(|column| column.get_value(row)));
+                hold.validate()?;
+                if table.find_slot(hold.id).is_some() {
+                    return Err(DecodeError::Malformed("an open hold occurs twice"));
+                }
+                table.push_hold(&hold);
+            }
         }
-        (table.hold_count == hold_count)
-            .then_some(table)
-            .ok_or(DecodeError::Malformed("an open hold occurs twice"))
+        Ok(table)
     }
 
     fn find_slot(&self, id: PaymentId) -> Option<Slot> {

@@ -7,13 +7,40 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::generators::generate_released_scenario;
 use crate::operations::*;
-use crate::row::{Row, collect_messages};
+use crate::row::{BlockReport, Row, collect_messages};
 
 #[test]
 fn messages_and_effects_match_fixtures() {
     check_samples("block", create_samples(RulesVersion::FIRST));
     check_samples("block-rules-2", create_samples(RulesVersion::NETTING));
     check_samples("block-rules-3", create_samples(RulesVersion::PROTOCOL_3));
+}
+
+#[test]
+fn settlement_round_effects_and_open_holds_match_fixtures() {
+    let mut row = Row::with_balances(2, &[1000, 0]);
+    let build_hold = |(id, seconds)| {
+        let hold = Hold::new(AccountId(0), 100, ASSET, Expiry::AfterSeconds(seconds));
+        build_operation(
+            id,
+            Body::Hold(Hold { to: Some(AccountId(1)), code: 7, reference: 9, ..hold }),
+        )
+    };
+    row.execute_block(&[(1, 1), (2, 60), (3, 60)].map(build_hold));
+    let settle =
+        |parent, action| Settlement::new(PaymentId(parent), PaymentId(5), action).into_operation();
+    let capture = SettlementAction::create_capture(AccountId(1), Some(30));
+    (row.has_expiry_trigger, row.clock.origin_micros) = (true, 1_000_000);
+    let report = row.execute_block(&[
+        settle(2, capture),
+        settle(3, SettlementAction::Void),
+        build_hold((4, 60)),
+    ]);
+    let mut samples = collect_samples(&row, &report);
+    for (shard, ledger) in row.ledgers.iter().enumerate() {
+        samples.push((format!("checkpoint-{shard}"), ledger.encode_checkpoint()));
+    }
+    check_samples("block-holds", samples);
 }
 
 /// The hashes are those of release 0.2.0.
@@ -56,7 +83,10 @@ fn create_samples(version: RulesVersion) -> Vec<(String, Vec<u8>)> {
     }
     let report = row.execute_bodies(bodies);
     assert!(report.outboxes.len() > 4, "the sample must have several passes");
+    collect_samples(&row, &report)
+}
 
+fn collect_samples(row: &Row, report: &BlockReport) -> Vec<(String, Vec<u8>)> {
     let mut samples = Vec::new();
     for (step, outboxes) in report.outboxes.iter().enumerate() {
         for (source, outbox) in outboxes.iter().enumerate() {
