@@ -1,4 +1,4 @@
-//! Daily and monthly caps through the Rust client, the command line, HTTP, files and restores.
+//! Daily and monthly limits through the Rust client, the command line, HTTP, files and restores.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
@@ -91,6 +91,65 @@ fn daily_cap_is_exact_through_a_race_a_restart_a_midnight_and_restores() {
 }
 
 #[test]
+fn daily_count_is_exact_through_a_race_a_restart_and_a_restore() {
+    let cluster = TestCluster::start("--shards 12 --archive archive");
+    cluster.import_accounts([(1, 1_000_000), (2, 0)]);
+    let offset = compute_offset(HALF_DAY_SECONDS);
+    cluster.run_json(&format!(
+        "account update 1 --debit-count-per-day 30000 --utc-offset-seconds {offset}"
+    ));
+    cluster.run_json(&format!(
+        "account update 2 --credit-count-per-day 40000 --utc-offset-seconds {offset}"
+    ));
+    let expected_counts = [(None, 30_000), (Some(RefusalReason::PeriodCountExceeded), 20_000)];
+    assert_eq!(submit_debits(&cluster, 50_000), expected_counts.into());
+    let assert_count_is_used = |cluster: &TestCluster| {
+        assert!(
+            cluster.run_text("pay --from 1 --to 2 --amount 1", 3).contains("period_count_exceeded")
+        );
+        assert_eq!(cluster.run_json("account get 1")["debit_count_this_day"], 30_000);
+        assert_eq!(cluster.run_json("account get 2")["credit_count_this_day"], 30_000);
+        cluster.assert_audit_passes();
+    };
+    (1..=3).for_each(|node| cluster.kill_node(NodeId(node)));
+    cluster.restart_nodes();
+    assert_count_is_used(&cluster);
+    create_backup(&cluster);
+    cluster.run_json("local stop --directory .");
+    assert_count_is_used(&restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER).0);
+}
+
+#[test]
+fn http_and_imports_set_daily_counts() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    let (http, offset) = (HttpClient::new(&cluster, 0), compute_offset(HALF_DAY_SECONDS));
+    let columns =
+        "id,asset,opening_balance,debit_count_per_day,credit_count_per_day,utc_offset_seconds";
+    cluster
+        .write_file("accounts.csv", format!("{columns}\n1,1,900,2,,{offset}\n2,1,0,,7,{offset}\n"));
+    cluster.run_json("import accounts accounts.csv --expected-total 900");
+    cluster
+        .write_file("payments.csv", "id,from,to,amount,asset\na,1,2,1,1\nb,1,2,2,1\nc,1,2,4,1\n");
+    let output =
+        cluster.run_text("import payments payments.csv --expected-total 7 --allow-refusals", 3);
+    assert!(output.contains("period_count_exceeded"), "{output}");
+    assert_eq!(cluster.export_balances(), [(1, 897), (2, 3)].into());
+
+    let patch = json!({"debit_count_per_day": 1u64 << 32});
+    let problem =
+        http.send_request("PATCH /v1/accounts/2", Some("update"), patch).expect_status(400);
+    assert_eq!(problem["field"], "debit_count_per_day");
+    let patch = json!({"debit_count_per_day": 5, "credit_count_per_day": null});
+    http.send_request("PATCH /v1/accounts/2", Some("update"), &patch).expect_status(200);
+    assert_eq!(http.get_path("/v1/payments/update").body["limits"], patch);
+    for (id, expected) in [(1, json!([2, 2, null])), (2, json!([5, 0, null]))] {
+        let account = http.get_path(&format!("/v1/accounts/{id}")).body;
+        let names = ["debit_count_per_day", "debit_count_this_day", "credit_count_this_day"];
+        assert_eq!(json!(names.map(|name| &account[name])), expected);
+    }
+}
+
+#[test]
 fn http_sets_validates_and_shows_period_caps() {
     let cluster = TestCluster::start(SMALL_CLUSTER);
     let (http, offset) = (HttpClient::new(&cluster, 0), compute_offset(HALF_DAY_SECONDS));
@@ -151,7 +210,7 @@ fn imports_set_period_caps_and_refuse_in_file_order() {
 
     let balances = cluster.run_text("export balances", 0);
     assert!(balances.contains(&format!(",{columns},debited_this_day,")), "{balances}");
-    assert!(balances.contains(&format!(",10,20,30,40,{offset},9,0,9,0\n")), "{balances}");
+    assert!(balances.contains(&format!(",10,20,30,40,{offset},9,0,9,0,,,,,0,891\n")), "{balances}");
     for format in ["csv", "jsonl"] {
         let copy = TestCluster::start(SMALL_CLUSTER);
         copy.write_file(
@@ -161,7 +220,7 @@ fn imports_set_period_caps_and_refuse_in_file_order() {
         copy.run_json("import accounts balances --expected-total 900");
         assert!(
             copy.run_text("export balances", 0)
-                .contains(&format!(",10,20,30,40,{offset},0,0,0,0\n"))
+                .contains(&format!(",10,20,30,40,{offset},0,0,0,0,,,,,0,891\n"))
         );
     }
 }
