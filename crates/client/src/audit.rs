@@ -76,13 +76,23 @@ fn check_summaries(
             total.balance_sum += share.balance_sum;
             total.minted += share.minted;
             total.burned += share.burned;
+            total.held_sum += share.held_sum;
+            total.hold_remainder_sum += share.hold_remainder_sum;
         }
     }
-    for &AssetTotals { asset, balance_sum, minted, burned, .. } in totals.values() {
+    for &AssetTotals { asset, balance_sum, minted, burned, held_sum, hold_remainder_sum, .. } in
+        totals.values()
+    {
         if burned.checked_add_signed(balance_sum) != Some(minted) {
             problems.push(format!(
                 "asset {asset}: balances sum to {balance_sum}, \
                  but {minted} was minted and {burned} was burned"
+            ));
+        }
+        if held_sum != hold_remainder_sum {
+            problems.push(format!(
+                "asset {asset}: accounts hold {held_sum}, \
+                 but the remainders of open holds sum to {hold_remainder_sum}"
             ));
         }
     }

@@ -1,13 +1,13 @@
 //! The public face of one shard: stages blocks, commits them atomically, and serves reads.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, OperationTable, ParentState, PaymentId, Settlement,
+    Account, AccountId, BlockNumber, OperationTable, ParentState, PaymentId, Settlement,
     ShardCount, ShardId, ShardSummary, StoredOperation,
 };
 
@@ -370,12 +370,6 @@ impl ShardLedger {
         Some(holds.into_iter().map(|hold| hold.map(OpenHold::to_state)).collect())
     }
 
-    /// Returns, by asset, the sum of the open holds' remainders. Over all shards, it is that of `held`.
-    pub fn sum_hold_remainders(&self, block: BlockNumber) -> Option<BTreeMap<AssetId, u128>> {
-        let changes = self.get_snapshot(block)?.later_images.flat_map(|it| &it.hold_changes);
-        Some(self.state.holds.sum_earlier_remainders(changes))
-    }
-
     /// Returns a page of accounts in creation order, and the cursor of the next page, if any. The
     /// first cursor is 0. A cursor is valid on every replica, for as long as `block` is readable.
     pub fn scan_accounts(
@@ -415,6 +409,7 @@ impl ShardLedger {
                 .map_or(self.state.timestamp_micros, |image| image.previous_timestamp_micros),
             digest: next_image.map_or(self.state.digest, |image| image.previous_digest),
             newest_supply: &self.state.supply,
+            newest_holds: &self.state.holds,
         })
     }
 }

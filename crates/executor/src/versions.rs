@@ -11,7 +11,7 @@ use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardS
 
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::hash_account;
-use crate::holds::HoldChange;
+use crate::holds::{HoldChange, HoldTable};
 use crate::period_changes::{Counters, PeriodColumns};
 use crate::table::{AccountIndex, AccountTable};
 
@@ -94,6 +94,7 @@ pub struct Snapshot<'a> {
     pub digest: u128,
     /// As of the newest block.
     pub newest_supply: &'a SupplyByAsset,
+    pub newest_holds: &'a HoldTable,
 }
 
 impl Snapshot<'_> {
@@ -153,10 +154,11 @@ impl Snapshot<'_> {
         let PartialSummary { cursor, summary, totals_by_asset } = partial;
         let (accounts, next_cursor) = self.scan_accounts(*cursor, page_size);
         for account in &accounts {
-            let Account { asset, balance, .. } = *account;
+            let Account { asset, balance, held, .. } = *account;
             let totals = get_totals(totals_by_asset, asset);
             totals.account_count += 1;
             totals.balance_sum += i128::from(balance);
+            totals.held_sum += u128::from(held);
             summary.limit_violation_count += u64::from(!account.is_within_limits());
             summary.account_checksum = summary.account_checksum.wrapping_add(hash_account(account));
         }
@@ -167,6 +169,10 @@ impl Snapshot<'_> {
         for (&asset, supply) in &self.compute_supply() {
             let totals = get_totals(totals_by_asset, asset);
             (totals.minted, totals.burned) = (supply.minted, supply.burned);
+        }
+        let hold_changes = self.later_images.clone().flat_map(|image| &image.hold_changes);
+        for (asset, sum) in self.newest_holds.sum_earlier_remainders(hold_changes) {
+            get_totals(totals_by_asset, asset).hold_remainder_sum = sum;
         }
         let assets = totals_by_asset.values().cloned().collect();
         Some(ShardSummary { digest: self.digest, assets, ..summary.clone() })

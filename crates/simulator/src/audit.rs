@@ -248,4 +248,8 @@ fn check_supply(shard_states: &[&ReplicaState]) {
     }
     imbalances.retain(|_, imbalance| *imbalance != 0);
     assert!(imbalances.is_empty(), "balances differ from minted minus burned by {imbalances:?}");
+    let totals = shard_states.iter().flat_map(|state| &state.summary.assets);
+    let (held_sum, remainder_sum) =
+        totals.fold((0, 0), |sums, it| (sums.0 + it.held_sum, sums.1 + it.hold_remainder_sum));
+    assert_eq!(held_sum, remainder_sum, "held amounts differ from the remainders of open holds");
 }

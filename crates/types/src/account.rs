@@ -181,7 +181,8 @@ impl Limits {
     }
 }
 
-/// One shard's share of an asset. Over all shards, `balance_sum == minted - burned`.
+/// One shard's share of an asset. Over all shards, `balance_sum == minted - burned`, and
+/// `held_sum == hold_remainder_sum`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssetTotals {
     pub asset: AssetId,
@@ -189,6 +190,10 @@ pub struct AssetTotals {
     pub balance_sum: i128,
     pub minted: u128,
     pub burned: u128,
+    /// Of the shard's accounts.
+    pub held_sum: u128,
+    /// Of the open holds whose IDs the shard has.
+    pub hold_remainder_sum: u128,
 }
 
 /// What an audit needs from one replica at one block. Equal on all replicas of a shard.

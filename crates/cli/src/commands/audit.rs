@@ -148,6 +148,7 @@ pub fn convert_to_json(report: &AuditReport) -> serde_json::Value {
             "asset": totals.asset,
             "account_count": totals.account_count,
             "balance_sum": totals.balance_sum.to_string(),
+            "held_sum": totals.held_sum.to_string(),
             "minted": totals.minted.to_string(),
             "burned": totals.burned.to_string(),
         })
@@ -162,13 +163,14 @@ pub fn convert_to_json(report: &AuditReport) -> serde_json::Value {
 }
 
 pub fn format_report(report: &AuditReport) -> String {
-    let mut table = Table::new(["ASSET", "ACCOUNTS", "BALANCE SUM", "MINTED", "BURNED"]);
+    let mut table = Table::new(["ASSET", "ACCOUNTS", "BALANCE SUM", "HELD", "MINTED", "BURNED"]);
     for totals in &report.assets {
         let (asset, account_count) = (totals.asset, totals.account_count);
         table.add_row([
             &asset,
             &account_count,
             &totals.balance_sum,
+            &totals.held_sum,
             &totals.minted,
             &totals.burned,
         ]);

@@ -357,6 +357,17 @@ async fn audit_reports_divergence_and_supply_errors_but_tolerates_a_stopped_node
 }
 
 #[tokio::test]
+async fn audit_reports_held_amounts_that_differ_from_the_open_holds() {
+    let server = FakeServer::start().await;
+    server.lock_cluster().ledger.held_error = 1;
+    let report = server.connect_client().await.audit().await.unwrap();
+    assert_eq!(
+        report.problems,
+        ["asset 1: accounts hold 36, but the remainders of open holds sum to 24"]
+    );
+}
+
+#[tokio::test]
 async fn history_audit_names_the_block_that_differs_within_the_local_histories() {
     let server = FakeServer::start().await;
     let client = server.connect_client().await;

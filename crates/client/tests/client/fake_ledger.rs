@@ -37,6 +37,7 @@ pub struct FakeLedger {
     pub operations: BTreeMap<PaymentId, StoredOperation>,
     /// Added to each shard's balance sum in a summary.
     pub supply_error: i128,
+    pub held_error: u128,
     /// By `replica_seed`, the one block with other outcomes.
     pub diverged_blocks: BTreeMap<u64, BlockNumber>,
     /// By `replica_seed`, the last block that is deleted locally.
@@ -121,6 +122,8 @@ impl FakeLedger {
                     balance_sum,
                     minted: 10,
                     burned: 3,
+                    held_sum: 2 + self.held_error,
+                    hold_remainder_sum: 2,
                 };
                 Answer::Summary(ShardSummary { assets: vec![totals], ..Default::default() })
             }

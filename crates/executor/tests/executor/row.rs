@@ -242,16 +242,18 @@ impl Row {
         self.scan_accounts(self.get_block()).values().map(|account| account.balance).collect()
     }
 
-    /// Asserts that limits hold, and that each asset's balances sum to minted minus burned.
+    /// Asserts that limits hold, that each asset's balances sum to minted minus burned, and that its
+    /// held amounts sum to the remainders of the open holds.
     pub fn assert_audit_passes(&self, block: BlockNumber) {
-        let mut surpluses = BTreeMap::<AssetId, i128>::new();
+        let mut surpluses = BTreeMap::<AssetId, [i128; 2]>::new();
         for summary in self.ledgers.iter().map(|ledger| ledger.summarize_block(block).unwrap()) {
             assert_eq!(summary.limit_violation_count, 0);
             for totals in summary.assets {
-                *surpluses.entry(totals.asset).or_default() +=
-                    totals.balance_sum - totals.minted as i128 + totals.burned as i128;
+                let [balance, held] = surpluses.entry(totals.asset).or_default();
+                *balance += totals.balance_sum - totals.minted as i128 + totals.burned as i128;
+                *held += totals.held_sum as i128 - totals.hold_remainder_sum as i128;
             }
         }
-        assert!(surpluses.values().all(|&surplus| surplus == 0), "{surpluses:?}");
+        assert!(surpluses.values().all(|&surplus| surplus == [0; 2]), "{surpluses:?}");
     }
 }
