@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mergeledger_checker::{HistoryEvent, HistoryWriter, SubmissionResult};
-use mergeledger_client::{Client, Consistency, SubmitResult};
+use mergeledger_client::{Client, ClientError, Consistency, Rejection, SubmitResult};
 use mergeledger_types::{BlockNumber, OperationTable, Outcome, PaymentId, StoredOperation};
 
 use crate::BenchError;
@@ -58,6 +58,9 @@ impl Session {
             }
             let results =
                 self.client.submit_batch(select_operations(operations, &pending_indices)).await;
+            if let Some(error) = results.get_unknown_cause().filter(|it| is_ledger_end(it)) {
+                return Err(error.clone().into());
+            }
             for (&index, result) in pending_indices.iter().zip(results.iter_results()) {
                 outcomes[index] = convert_result(&result)?;
             }
@@ -97,17 +100,23 @@ pub fn select_operations(operations: &OperationTable, indices: &[usize]) -> Oper
     selection
 }
 
-/// Repeats `request` after client errors, until `RETRY_TIMEOUT`.
+/// Repeats `request` after client errors, until `RETRY_TIMEOUT` or the end of the ledger.
 pub async fn retry_request<T, F: Future<Output = Result<T, BenchError>>>(
     mut request: impl FnMut() -> F,
 ) -> Result<T, BenchError> {
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         match request().await {
-            Err(BenchError::Client(_)) if Instant::now() < deadline => {
+            Err(BenchError::Client(error))
+                if !is_ledger_end(&error) && Instant::now() < deadline =>
+            {
                 tokio::time::sleep(RETRY_DELAY).await
             }
             result => return result,
         }
     }
+}
+
+fn is_ledger_end(error: &ClientError) -> bool {
+    matches!(error, ClientError::Rejected(Rejection::Ended(_)))
 }
