@@ -29,8 +29,16 @@ creates its successor and lists again. A head has a committed log position, the 
   With a timeout of 1 s, an archive that hangs would leave no margin between one attempt's expiry and the next one's timeout.
 - **Recovery.** A new generation delivers no update to any node until its leader has *written* a head. Two copies that only read the head would both pass.
   Restarted nodes therefore open no replica, answer nothing and upload nothing.
+- **Tails.** A head is up to 1 s old. A snapshot from after the newest head has its position, and on real processes it spent 100 units a second time. So a recovered leader
+  also lists the tails, and ends the ledger if one has a later block than its log.
+- **Watch.** A snapshot that started within a second of its creation took the next head, and the running original was fenced. That is safe, but a copy must not stop
+  production. A recovered leader now succeeds only a head that has stayed the newest for 2 s. The original's next head has a position that the copy lacks.
+  Safety does not depend on the watch: the create-only write still decides.
 - **Restore.** It observes the heads before it chooses its block, watches them for 10 s while the nodes restore, and writes the seal last. It seals every lineage
   of the archive that restores connect to the restored one, because a second restore of one backup is a fork too.
+- **Second restore.** A seal names the new cluster, and a head names its own. If no head of the archive has the cluster of the newest seal, no seal can reach that
+  cluster, and the restore is refused. A first version only warned, and both ledgers committed. The same cluster may repeat its restore, because `bootstrap` founds
+  one ledger per deployment. A backup of stopped nodes has no heads, so its seal is head 1.
 - **`backup seal`** makes all later cuts empty. Four more blocks decide the deferred payments, and the leader writes the seal once its audit has passed the last of them.
 
 ## Options
@@ -42,6 +50,9 @@ creates its successor and lists again. A head has a committed log position, the 
 | Check the head in the recovery plan | Only the coordinator could accept the operator's statement, and nothing would be durable. A leader has both for free. |
 | Never prune, or leave empty objects | 86,400 objects per day, and a listing finds the newest last. |
 | Name the tails in the head | The head is up to 1 s older than a tail, which breaks the bound of 2 s on a restore's loss. Tails describe themselves, and a fenced copy writes none. |
+| Skip the watch if the newest head's time is old | It saves 2 s after a long stop, but a wrong clock would decide, and block time stands still while a leader cannot cut. |
+| Refuse every second restore, without `--abandon-cluster` | A restored cluster that is lost before its first backup would make the only backup unusable. |
+| Revoke a seal whose restore has failed | The command cannot know that no node has received its founding permit. |
 | Answer reads after `backup seal` | Its balances are wrong once the successor commits, and the sealed cluster cannot know when. |
 | A sibling downloads each checkpoint to confirm it | Replicas write checkpoints at different blocks, so it would still need its own digest of that block. Comparing that with the digest which the uploader computed from the bytes needs no transfer. |
 
@@ -49,14 +60,16 @@ creates its successor and lists again. A head has a committed log position, the 
 
 - Per second: two listings, two reads, one write and one deletion, and one log entry that shares a cut. Their CPU time is not measured.
 - A new leader cuts after one attempt, which takes at most 800 ms. A restore of an unsealed ledger takes at least 10 s.
-- A restart without a quorum needs the archive, or an operator.
+- A restart without a quorum needs the archive, or an operator. The watch adds 2 s to it.
+- Three nodes committed 1,000 operations per second through an archive outage of 602 s, with a p99 of 272 ms, and the backup was current 5 s after its end.
 - A replica keeps 16 bytes per changed block for 20 minutes, and an uploader decodes each checkpoint once.
 
 ## What remains
 
 - Without an archive, no fork can be detected.
-- Disk copies that are newer than the newest head pass. That is about 1 s, or the length of an archive outage.
+- Disk copies that have the newest tail's block pass. That is under 1 s, or the length of an archive outage.
 - A live cluster that cannot reach its archive commits until it can. `--accept-loss-after` is the operator's statement that no such cluster exists.
-- A restore seals only the archive that it reads. It cannot see a successor with another archive, or fence a cluster of an earlier release before its upgrade.
+- A restore seals only the archive that it reads. It cannot see a restore from a copy of that archive or one by an earlier release, or fence a cluster of an earlier release before its upgrade.
 - A leader whose node file lacks `archive` writes no head.
-- A copy of a stopped cluster that starts first takes the lineage, and the original is fenced.
+- A copy takes the lineage if the original writes no head during the watch, as when it is stopped. The original is then fenced.
+- A restore skips a corrupt newest head, and so a seal in it.

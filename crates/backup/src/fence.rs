@@ -7,7 +7,9 @@ use anyhow::{Context, ensure};
 use mergeledger_archive::Archive;
 use mergeledger_protocol::archive::Seal;
 use mergeledger_storage::Heads;
-use mergeledger_types::Lineage;
+use mergeledger_types::{ClusterId, Lineage};
+
+use crate::plan::RestoreTarget;
 
 /// A running cluster writes a head per second.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
@@ -19,9 +21,11 @@ pub struct HeadWatch {
     observations: HashMap<Lineage, Observation>,
 }
 
+#[derive(Clone, Copy, Default)]
 struct Observation {
     head_number: u64,
     seal: Option<Seal>,
+    cluster_id: Option<ClusterId>,
     /// The lineage that this one was restored from.
     parent: Option<Lineage>,
 }
@@ -36,8 +40,31 @@ impl HeadWatch {
         Ok(Self { archive, start_time: Instant::now(), observations })
     }
 
-    pub fn find_seal(&self, lineage: Lineage) -> Option<Seal> {
-        self.observations.get(&lineage)?.seal
+    /// Fails if an earlier restore has replaced `lineage` with a cluster that has no head in this
+    /// archive, because no seal would reach it. `cluster_id` is the cluster that `target` founds.
+    pub fn check_successors(
+        &self,
+        lineage: Lineage,
+        target: &RestoreTarget,
+        cluster_id: Option<ClusterId>,
+    ) -> anyhow::Result<()> {
+        let observations = Vec::from_iter(self.iter_related(lineage).map(|(_, it)| it));
+        for observation in &observations {
+            let Some(Seal::Restored { cluster_id: successor_id, .. }) = observation.seal else {
+                continue;
+            };
+            let mut harmless_ids = (observations.iter().map(|it| it.cluster_id))
+                .chain([cluster_id, target.abandoned_cluster]);
+            ensure!(
+                target.is_rehearsal || harmless_ids.any(|id| id == Some(successor_id)),
+                "lineage {lineage} was already restored into cluster {successor_id}, which does not \
+                 use this archive and cannot be fenced, so both ledgers could spend the same money. \
+                 Restore that cluster's own backup, or repeat its restore if that failed, or pass \
+                 --rehearsal for a trial copy. Only if its data directories and backups are \
+                 destroyed, pass --abandon-cluster {successor_id}, which loses all of its outcomes"
+            );
+        }
+        Ok(())
     }
 
     /// Fails if a ledger that a restore of `lineage` replaces is running. Returns whether they have
@@ -68,7 +95,7 @@ impl HeadWatch {
     }
 
     /// Yields `lineage` and those that restores connect to it, which all hold the same money.
-    fn iter_related(&self, lineage: Lineage) -> impl Iterator<Item = (Lineage, &Observation)> {
+    fn iter_related(&self, lineage: Lineage) -> impl Iterator<Item = (Lineage, Observation)> {
         let links = self.observations.iter().filter_map(|(&id, it)| Some([id, it.parent?]));
         let mut related = HashSet::from([lineage]);
         while let Some(link) = links
@@ -80,7 +107,11 @@ impl HeadWatch {
         // Concurrent restores then compete for the same first seal.
         let mut related = Vec::from_iter(related);
         related.sort_by_key(|lineage| lineage.0);
-        related.into_iter().filter_map(|id| Some((id, self.observations.get(&id)?)))
+        related.into_iter().filter_map(move |id| {
+            // A backup of stopped nodes has no directory of its lineage before its first seal.
+            let default = (id == lineage).then(Observation::default);
+            Some((id, self.observations.get(&id).copied().or(default)?))
+        })
     }
 }
 
@@ -92,8 +123,9 @@ fn observe_lineage(archive: &Archive, lineage: Lineage) -> anyhow::Result<Observ
     let heads = Heads { archive, lineage };
     let head_number = heads.find_newest_number()?;
     let head = heads.find_newest_intact_head()?.unwrap_or_default();
+    let cluster_id = head.ledger.as_ref().map(|ledger| ledger.cluster_id);
     let parent = head.ledger.and_then(|ledger| ledger.origin).map(|origin| origin.lineage);
-    Ok(Observation { head_number, seal: head.seal, parent })
+    Ok(Observation { head_number, seal: head.seal, cluster_id, parent })
 }
 
 fn describe_running_ledger(lineage: Lineage) -> String {

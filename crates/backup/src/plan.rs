@@ -10,7 +10,7 @@ use mergeledger_protocol::archive::{
 };
 use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
 use mergeledger_protocol::extensible;
-use mergeledger_types::{BlockNumber, Lineage, ShardId};
+use mergeledger_types::{BlockNumber, ClusterId, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,12 +45,22 @@ pub struct RestoreTarget {
     /// The result is a trial copy, and the original ledger goes on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rehearsal: bool,
+    /// The operator states that this cluster of an earlier restore will never run again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abandoned_cluster: Option<ClusterId>,
 }
 
 impl RestoreTarget {
     pub fn new(url: ArchiveUrl, lineage: Option<Lineage>, block: Option<BlockNumber>) -> Self {
-        let (accepts_wrong_supply, accepted_last_block, is_rehearsal) = Default::default();
-        Self { url, lineage, block, accepts_wrong_supply, accepted_last_block, is_rehearsal }
+        Self {
+            url,
+            lineage,
+            block,
+            accepts_wrong_supply: false,
+            accepted_last_block: None,
+            is_rehearsal: false,
+            abandoned_cluster: None,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use mergeledger_storage::Heads;
 use mergeledger_types::{BlockNumber, ClusterId};
 
 use crate::catalog::{check_target_block, list_backups, list_gaps, select_lineage};
+use crate::fence::HeadWatch;
 use crate::loss::UnacceptedLoss;
 use crate::objects::RestorePoint;
 use crate::plan::RestoreTarget;
@@ -141,6 +142,11 @@ pub(crate) type Failure = (BlockNumber, String);
 /// Reads no history, so the result may be another backup of the ledger than the one that is restored.
 pub fn find_restore_point(target: &RestoreTarget) -> anyhow::Result<RestorePoint> {
     let source = RestoreSource::list_candidates(target)?.swap_remove(0);
+    HeadWatch::start(source.archive.clone())?.check_successors(
+        source.point.lineage,
+        target,
+        None,
+    )?;
     source.check_accepted_loss(target, None)?;
     Ok(source.point)
 }

@@ -11,7 +11,8 @@ use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, ClusterId, Lineage};
 
 use crate::{
-    ArchiveFailure, ObjectStore, StorageError, append_object_trailer, verify_object_trailer,
+    ArchiveFailure, ObjectStore, StorageError, append_object_trailer, create_lineage_directory,
+    verify_object_trailer,
 };
 
 /// A reader has about as many seconds between its listing and its read.
@@ -69,6 +70,12 @@ impl Heads<'_> {
         Ok(None)
     }
 
+    /// Returns the highest `BLOCK` of the objects `LINEAGE/tails/BLOCK-*`, or 0 if there is none.
+    pub fn find_last_tail_block(self) -> Result<BlockNumber, StorageError> {
+        let parse_block = |name: &String| name.rsplit('/').next()?.split_once('-')?.0.parse().ok();
+        Ok(self.list_names("tails")?.iter().filter_map(parse_block).max().unwrap_or_default())
+    }
+
     /// The caller must have checked the head before `number`. After an error, the head may exist.
     pub fn create_head(self, number: u64, head: &Head) -> Result<HeadWrite, StorageError> {
         assert!(number > 0, "heads are numbered from 1");
@@ -93,6 +100,9 @@ impl Heads<'_> {
     pub fn create_seal(self, observed_number: u64, seal: Seal) -> Result<bool, StorageError> {
         if self.find_newest_number()? != observed_number {
             return Ok(false);
+        }
+        if observed_number == 0 {
+            create_lineage_directory(self.archive, self.lineage)?;
         }
         let previous = self.find_newest_intact_head()?.unwrap_or_default();
         let (number, head) = (observed_number + 1, Head { seal: Some(seal), ..previous });
@@ -130,9 +140,7 @@ impl Heads<'_> {
 
     /// Returns the numbers in ascending order.
     fn list_numbers(self) -> Result<Vec<u64>, StorageError> {
-        let directory = format!("{}/heads", self.lineage);
-        let names = (self.archive.list_object_names(&directory))
-            .map_err(|error| create_error(&directory, ArchiveFailure::Unavailable(error)))?;
+        let names = self.list_names("heads")?;
         let parse_number = |name: &String| {
             let number = name.rsplit('/').next().filter(|it| it.len() == 12)?.parse().ok()?;
             (*name == self.format_name(number)).then_some(number)
@@ -140,6 +148,12 @@ impl Heads<'_> {
         let mut numbers = Vec::from_iter(names.iter().filter_map(parse_number));
         numbers.sort_unstable();
         Ok(numbers)
+    }
+
+    fn list_names(self, subdirectory: &str) -> Result<Vec<String>, StorageError> {
+        let directory = format!("{}/{subdirectory}", self.lineage);
+        (self.archive.list_object_names(&directory))
+            .map_err(|error| create_error(&directory, ArchiveFailure::Unavailable(error)))
     }
 
     fn format_name(self, number: u64) -> String {

@@ -21,7 +21,7 @@ pub enum Arguments {
         #[command(flatten)]
         layout: LocalLayout,
         #[command(flatten)]
-        restore: RestoreOptions,
+        restore: Box<RestoreOptions>,
         /// Also run an indexer on SQLite, for statements; later starts keep it
         #[arg(long)]
         indexer: bool,

@@ -12,7 +12,7 @@ use mergeledger_backup::{
 use mergeledger_client::{Client, ClientError};
 use mergeledger_protocol::archive::Seal;
 use mergeledger_protocol::backup::{BackupStatus, Origin, RestoreProgress, RestoreRequest};
-use mergeledger_types::{BlockNumber, Lineage, NodeId};
+use mergeledger_types::{BlockNumber, ClusterId, Lineage, NodeId};
 use tokio::task::block_in_place;
 
 use crate::output::{create_progress_bar, print_diagnostic};
@@ -43,6 +43,9 @@ pub struct RestoreOptions {
     /// Restore a trial copy, and let the original ledger go on; the copy needs another archive
     #[arg(long, requires = "restore_from")]
     rehearsal: bool,
+    /// State that this cluster, into which the backup was already restored, is destroyed; its outcomes are lost
+    #[arg(long, value_name = "ID", requires = "restore_from", conflicts_with = "rehearsal")]
+    abandon_cluster: Option<ClusterId>,
 }
 
 impl RestoreOptions {
@@ -54,6 +57,7 @@ impl RestoreOptions {
             accepts_wrong_supply: self.accept_wrong_supply,
             accepted_last_block: self.accept_loss_after,
             is_rehearsal: self.rehearsal,
+            abandoned_cluster: self.abandon_cluster,
         })
     }
 }
@@ -65,21 +69,13 @@ pub(super) async fn restore_nodes(
 ) -> anyhow::Result<Origin> {
     let watch = block_in_place(|| HeadWatch::start(Archive::open(&target.url)?))?;
     let source = &block_in_place(|| RestoreSource::open(target))?;
-    let cluster_id = client.get_cached_config().cluster_id;
+    let (cluster_id, lineage) = (client.get_cached_config().cluster_id, source.point.lineage);
+    watch.check_successors(lineage, target, Some(cluster_id))?;
     block_in_place(|| source.check_accepted_loss(target, Some(cluster_id)))?;
     source.tail_errors.iter().for_each(|error| print_diagnostic!("warning: {error}"));
     if target.is_rehearsal {
         check_rehearsal_archive(client, target).await?;
         return restore_shards(client, target, source).await;
-    }
-    let lineage = source.point.lineage;
-    if let Some(Seal::Restored { cluster_id: earlier_id, .. }) = watch.find_seal(lineage)
-        && earlier_id != cluster_id
-    {
-        print_diagnostic!(
-            "warning: lineage {lineage} was already restored into cluster {earlier_id}; if that has \
-             another archive, this restore cannot fence it, and it must stay stopped"
-        );
     }
     let watch_heads = async {
         while !block_in_place(|| watch.check_heads(lineage))? {

@@ -1,17 +1,25 @@
 //! One copy of a cluster owns a lineage: restores, seals, rehearsals and old disks.
 
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use std::{fs, thread};
 
+use mergeledger_archive::Archive;
 use mergeledger_client::generate_payment_id;
-use mergeledger_types::{AccountId, AssetId, Leg, NodeId, Operation, Outcome, PaymentId};
+use mergeledger_protocol::archive::Seal;
+use mergeledger_server::NodeFile;
+use mergeledger_storage::Heads;
+use mergeledger_types::{
+    AccountId, AssetId, ClusterId, Leg, NodeId, Operation, Outcome, PaymentId,
+};
 use rustix::process::Signal;
 
 use crate::backup::{
-    SMALL_CLUSTER, create_backup, get_archive_path, parse_block, read_files, restore_cluster,
+    SMALL_CLUSTER, create_backup, find_loss_option, get_archive_path, parse_block, read_files,
+    restore_cluster,
 };
-use crate::harness::{BackgroundProcess, TestCluster, wait_until};
+use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -142,6 +150,43 @@ fn old_disks_are_fenced_and_the_current_ones_still_own_the_ledger() {
     create_backup(&cluster);
 }
 
+/// See `journal/bug-safety-3-restore-loads-foreign-checkpoint.md`.
+#[test]
+fn copy_of_a_running_cluster_is_fenced_and_the_original_keeps_the_lineage() {
+    let origin = start_origin(SMALL_CLUSTER);
+    let directory = origin.get_data_directory(NODES[0]);
+    let node_file = origin.read_file("node-1.toml");
+    let other_lines = node_file
+        .lines()
+        .filter(|line| !line.starts_with("listen_address") && !line.starts_with("http_address"));
+    let addresses = ["listen_address = '127.0.0.1:0'", "http_address = '127.0.0.1:0'"];
+    origin.write_file(
+        "copy.toml",
+        Vec::from_iter(addresses.into_iter().chain(other_lines)).join("\n"),
+    );
+
+    // The pause gives the copy the newest head's position, and the first attempt.
+    origin.signal_node(NODES[0], Signal::STOP);
+    copy_directory(&directory);
+    let arguments =
+        format!("start copy.toml --data-directory {}", get_copy_path(&directory).display());
+    let log = fs::File::create(origin.get_directory().join("copy.log")).unwrap();
+    let _copy = BackgroundProcess::spawn(origin.create_command(&arguments).stderr(log));
+    let has_copy_logged = |text| origin.read_file("copy.log").contains(text);
+    wait_until("the copy recovers", || has_copy_logged("starting a sequencer generation"));
+    thread::sleep(Duration::from_millis(300));
+    origin.signal_node(NODES[0], Signal::CONT);
+
+    wait_until("one of them is fenced", || {
+        has_copy_logged(FENCED_REASON) || origin.get_health()["ledger_state"]["ended"].is_object()
+    });
+    origin.run_json(PAYMENT);
+    create_backup(&origin);
+    origin.wait_until_healthy();
+    let (restored, _) = restore_cluster(&get_archive_path(&origin), SMALL_CLUSTER);
+    LedgerContent::read(&restored).assert_equal(&LedgerContent::read(&origin));
+}
+
 #[test]
 fn restart_without_the_archive_waits_for_an_operator() {
     let cluster = start_origin(SMALL_CLUSTER);
@@ -204,7 +249,28 @@ fn seal_under_load_and_a_restore_into_other_shards_lose_nothing() {
 
     let second = TestCluster::create_directory();
     let text = second.run_text(&format!("local start --directory . {arguments}"), 1);
+    assert!(text.contains("already restored into cluster"), "{text}");
+    let command = format!(
+        "local start --directory . {arguments} --abandon-cluster {}",
+        read_cluster_id(&restored)
+    );
+    let text = second.run_text(&command, 1);
     assert!(text.contains("--accept-loss-after"), "{text}");
+}
+
+#[test]
+fn bench_fails_with_the_reason_once_the_ledger_is_sealed() {
+    let cluster = start_origin(SMALL_CLUSTER);
+    let mut command =
+        cluster.create_command("bench --quiet --accounts 100 --rate 500 --duration 30s");
+    let mut bench = BackgroundProcess::spawn(command.stderr(Stdio::piped()));
+    wait_until("bench commits payments", || {
+        cluster.get_node_statuses()[0].counters.committed_count > 1000
+    });
+    cluster.run_json("backup seal");
+    wait_until("bench exits", || !bench.is_running());
+    let output = bench.wait_for_output();
+    assert!(!output.status.success() && get_stderr(&output).contains("is sealed"), "{output:?}");
 }
 
 #[test]
@@ -238,6 +304,82 @@ fn restore_fails_while_the_ledger_or_its_successor_runs() {
     TestCluster::start(&arguments).run_json(PAYMENT);
     let _processes = spawn_nodes(&successor, &NODES[..1]);
     assert_ledger_has_ended(&successor, RESTORED_REASON);
+}
+
+fn read_cluster_id(cluster: &TestCluster) -> ClusterId {
+    let file = NodeFile::load(&cluster.get_directory().join("node-1.toml")).unwrap();
+    file.genesis.cluster_id
+}
+
+/// Returns the options that restore `archive`, and accept the loss of later blocks.
+fn find_restore_options(archive: &str) -> String {
+    let options = format!("{SMALL_CLUSTER} --restore-from {archive}");
+    let command = format!("local start --directory . {options}");
+    format!("{options} {}", find_loss_option(&TestCluster::create_directory(), &command))
+}
+
+#[track_caller]
+fn assert_restore_is_refused(options: &str, successor_id: ClusterId) {
+    let command = format!("local start --directory . {options}");
+    let text = TestCluster::create_directory().run_text(&command, 1);
+    assert!(text.contains(&format!("already restored into cluster {successor_id}")), "{text}");
+}
+
+fn check_second_restore(archive: &str) {
+    let options = format!("{} --archive archive", find_restore_options(archive));
+    let first = TestCluster::start(&options);
+    let first_id = read_cluster_id(&first);
+    first.run_json(PAYMENT);
+    assert_restore_is_refused(&options, first_id);
+    assert_restore_is_refused(&format!("{options} --abandon-cluster {}", ClusterId(1)), first_id);
+    restore_cluster(archive, SMALL_CLUSTER).0.run_json(PAYMENT);
+
+    drop(first);
+    let second = TestCluster::start(&format!("{options} --abandon-cluster {first_id}"));
+    second.run_json(PAYMENT);
+    let repeated_options = format!("{options} --abandon-cluster {first_id}");
+    assert_restore_is_refused(&repeated_options, read_cluster_id(&second));
+}
+
+#[test]
+fn second_restore_is_refused_if_the_first_has_another_archive() {
+    let origin = start_origin(SMALL_CLUSTER);
+    stop_nodes(&origin);
+    check_second_restore(&get_archive_path(&origin));
+}
+
+#[test]
+fn second_restore_of_a_backup_of_stopped_nodes_is_refused() {
+    let origin = TestCluster::start(SMALL_CLUSTER);
+    origin.import_accounts([(1, 100), (2, 0)]);
+    stop_nodes(&origin);
+    origin.run_json("backup create --archive archive --data-directory node-1/data");
+    check_second_restore(&get_archive_path(&origin));
+}
+
+#[test]
+fn restore_that_failed_after_its_seal_continues_only_in_its_own_cluster() {
+    let origin = start_origin(SMALL_CLUSTER);
+    let (path, block) = (get_archive_path(&origin), create_backup(&origin));
+    let lineage = origin.get_node_statuses()[0].sequencer.lineage.unwrap();
+    stop_nodes(&origin);
+    let options = find_restore_options(&path);
+    let mut objects = read_files(&path);
+    objects.retain(|path, _| path.iter().any(|name| name == "history"));
+    objects.keys().for_each(|path| fs::write(path, "corrupt").unwrap());
+    let cluster = TestCluster::create_directory();
+    cluster.run_text(&format!("local start --directory . {options}"), 1);
+    objects.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    // This is the archive of a command that is killed between its seal and the founding.
+    let (archive, cluster_id) =
+        (Archive::open(&path.parse().unwrap()).unwrap(), read_cluster_id(&cluster));
+    let (heads, seal) =
+        (Heads { archive: &archive, lineage }, Seal::Restored { block, cluster_id });
+    assert!(heads.create_seal(heads.find_newest_number().unwrap(), seal).unwrap());
+
+    assert_restore_is_refused(&options, cluster_id);
+    cluster.restart_nodes();
+    cluster.run_json(PAYMENT);
 }
 
 #[test]

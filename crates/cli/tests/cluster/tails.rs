@@ -14,7 +14,7 @@ use crate::backup::{
     SMALL_CLUSTER, create_backup, find_loss_option, get_archive_path, parse_block, read_files,
     restore_cluster,
 };
-use crate::harness::{RecordedLoad, TestCluster, wait_until};
+use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -191,4 +191,33 @@ fn read_with_the_block_of_a_lost_commit_fails_in_every_successor() {
         );
         read_account(cluster, block).unwrap();
     }
+}
+
+#[test]
+fn disk_snapshot_that_has_the_newest_head_but_lacks_a_tail_is_fenced() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    create_backup(&cluster);
+    cluster.run_json("local stop --directory .");
+    let paths = [cluster.get_data_directory(NODES[0]), cluster.get_directory().join("snapshot")];
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    let old_objects = read_files(get_archive_path(&cluster));
+
+    cluster.restart_nodes();
+    let payment = "--timeout 5s pay --from 1 --to 2 --amount 100 --asset 1";
+    wait_until_restorable(&cluster, parse_block(&cluster.run_json(payment)["block"]));
+    cluster.kill_node(NODES[0]);
+    // This is the archive of a crash that follows the snapshot before the next head.
+    for path in read_files(get_archive_path(&cluster)).into_keys() {
+        if path.iter().any(|name| name == "heads") && !old_objects.contains_key(&path) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+
+    let mut command = cluster.create_command("start node-1.toml --data-directory snapshot");
+    let _process = BackgroundProcess::spawn(&mut command);
+    wait_until("the snapshot is fenced", || {
+        assert!(!cluster.run_command(payment).status.success(), "100 units were spent twice");
+        String::from_utf8_lossy(&cluster.run_command("status").stdout).contains("is fenced")
+    });
 }

@@ -22,6 +22,7 @@ pub struct HeadLedger {
     pub position: HeadPosition,
     pub last_block: BlockNumber,
     pub last_timestamp_micros: u64,
+    pub cluster_id: ClusterId,
     pub origin: Option<Origin>,
     pub assets: Vec<Asset>,
     pub archive: ArchiveState,

@@ -7,7 +7,7 @@ use mergeledger_storage::{
     ArchiveFailure, HeadWrite, Heads, ObjectStore, StorageError, check_archive_marker,
     create_archive_marker,
 };
-use mergeledger_types::{Lineage, MonotonicTime};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime};
 
 use super::HeadCheck;
 use crate::message::Leadership;
@@ -21,6 +21,8 @@ pub struct HeadAttempt {
     pub(super) start_time: MonotonicTime,
     /// Committed, so that every later leader's log has its position.
     pub(super) state: Box<State>,
+    /// A head that has stayed the newest one for the whole watch of a recovered leader.
+    pub(super) idle_number: Option<u64>,
     #[cfg(feature = "planted-bugs")]
     pub(super) accepts_any_head: bool,
 }
@@ -32,8 +34,20 @@ pub struct HeadResult {
 }
 
 pub(super) enum Outcome {
-    Written { number: u64, pruning_error: Option<StorageError> },
+    Written {
+        number: u64,
+        pruning_error: Option<StorageError>,
+    },
     Ended(LedgerEnd),
+    /// The newest head has `number`, and its writer may still be running.
+    Observed {
+        number: u64,
+    },
+    /// A tail has `block`, which follows the last block of the attempt's state.
+    LaterTail {
+        head_number: u64,
+        block: BlockNumber,
+    },
 }
 
 impl HeadAttempt {
@@ -51,7 +65,18 @@ impl HeadAttempt {
             if let Some(end) = self.find_end(heads, newest_number)? {
                 return Ok(Outcome::Ended(end));
             }
+            let is_recovered = self.state.ownership.head_check == HeadCheck::Pending;
+            // Disks from after the newest head have its position, but can lack later blocks.
+            if is_recovered {
+                let block = heads.find_last_tail_block()?;
+                if block > self.state.last_block {
+                    return Ok(Outcome::LaterTail { head_number: newest_number, block });
+                }
+            }
             self.prepare_archive(heads, newest_number)?;
+            if is_recovered && newest_number > 0 && self.idle_number != Some(newest_number) {
+                return Ok(Outcome::Observed { number: newest_number });
+            }
             let number = newest_number.max(recorded_number) + 1;
             match (heads.create_head(number, &head)?, head.seal) {
                 (HeadWrite::Overtaken, _) => {}
@@ -126,6 +151,7 @@ impl HeadAttempt {
             },
             last_block: self.state.last_block,
             last_timestamp_micros: self.state.last_timestamp_micros,
+            cluster_id: config.cluster_id,
             origin: config.origin,
             assets: config.assets.clone(),
             archive: Arc::unwrap_or_clone(Arc::clone(archive)),

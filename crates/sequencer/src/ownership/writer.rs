@@ -17,6 +17,9 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_AGE: Duration = Duration::from_secs(2);
 /// Below `MAX_ATTEMPT_AGE - ATTEMPT_INTERVAL`, so that an archive that hangs delays no further cut.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(800);
+/// A recovered leader succeeds only a head that has stayed the newest for this long. If its disks are
+/// copies, the running original writes a head meanwhile, and so keeps the lineage.
+const WATCH_DURATION: Duration = ATTEMPT_INTERVAL.saturating_mul(2);
 
 pub(crate) struct HeadWriter {
     leadership: Leadership,
@@ -29,6 +32,10 @@ pub(crate) struct HeadWriter {
     written_number: u64,
     audited_block: Option<BlockNumber>,
     end: Option<LedgerEnd>,
+    /// The number of the last [`Outcome::Observed`], and the end of its watch.
+    watched_head: Option<(u64, MonotonicTime)>,
+    /// The fields of the last [`Outcome::LaterTail`].
+    later_tail: Option<(u64, BlockNumber)>,
     error: Option<String>,
 }
 
@@ -43,6 +50,8 @@ impl HeadWriter {
             written_number: 0,
             audited_block: None,
             end: None,
+            watched_head: None,
+            later_tail: None,
             error: None,
         }
     }
@@ -64,6 +73,8 @@ impl HeadWriter {
                 leadership: self.leadership,
                 start_time: context.now,
                 state: Box::new(committed.clone()),
+                idle_number: (self.watched_head)
+                    .and_then(|(number, end_time)| (context.now >= end_time).then_some(number)),
                 #[cfg(feature = "planted-bugs")]
                 accepts_any_head: context.limits.leader_accepts_any_head,
             });
@@ -75,7 +86,8 @@ impl HeadWriter {
         self.queued_attempt.take()
     }
 
-    pub fn handle_result(&mut self, HeadResult { leadership, start_time, outcome }: HeadResult) {
+    pub fn handle_result(&mut self, now: MonotonicTime, result: HeadResult) {
+        let HeadResult { leadership, start_time, outcome } = result;
         // The log of an earlier leadership lacks the heads of the leaders since then.
         if leadership != self.leadership {
             return;
@@ -88,6 +100,17 @@ impl HeadWriter {
             }
             Ok(Outcome::Ended(end)) => {
                 self.end = Some(end);
+                None
+            }
+            Ok(Outcome::Observed { number }) => {
+                if self.watched_head.is_none_or(|(watched_number, _)| watched_number != number) {
+                    self.next_attempt_time = now + WATCH_DURATION;
+                    self.watched_head = Some((number, self.next_attempt_time));
+                }
+                None
+            }
+            Ok(Outcome::LaterTail { head_number, block }) => {
+                self.later_tail = Some((head_number, block));
                 None
             }
             Err(error) => Some(error),
@@ -104,7 +127,10 @@ impl HeadWriter {
 
     /// Returns the entries that `state` lacks. Most wait for a cut, to share its Raft round trip.
     pub fn list_entries(&self, state: &State, is_cutting: bool) -> Vec<Entry> {
-        let is_due = match (state.ownership.get_ledger_state(), self.end) {
+        // A slow attempt can list the tail of a block that this leader has cut meanwhile.
+        let tail_end = (self.later_tail.filter(|&(_, block)| block > state.last_block))
+            .map(|(head_number, block)| LedgerEnd::Superseded { head_number, block });
+        let is_due = match (state.ownership.get_ledger_state(), self.end.or(tail_end)) {
             (LedgerState::Ended(_), _) => false,
             (_, Some(end)) => return vec![Entry::EndLedger(end)],
             (LedgerState::AwaitingHead, None) => true,

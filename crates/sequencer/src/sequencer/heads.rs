@@ -20,7 +20,7 @@ impl Sequencer {
     pub fn handle_head_result(&mut self, now: MonotonicTime, result: HeadResult) {
         self.context.now = now;
         if let Some(leader) = &mut self.leader {
-            leader.heads.handle_result(result);
+            leader.heads.handle_result(now, result);
             self.schedule_poll();
         }
     }
