@@ -33,7 +33,8 @@ impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTE
         let secret_hash = caller.secret_hash;
         let pool = gateway.body_budgets.select_pool(MAX_BYTES, caller.role);
         let mut budget = MemoryPermit::new(pool, secret_hash);
-        if let Err(problem) = check_length(declared_bytes, MAX_BYTES)
+        if let Err(problem) = check_encoding(&request)
+            .and_then(|()| check_length(declared_bytes, MAX_BYTES))
             .and_then(|()| budget.reserve_bytes(REQUEST_OVERHEAD_BYTES))
         {
             discard_body(request);
@@ -82,6 +83,18 @@ async fn read_body(
 /// A 400 would tell the caller that an earlier attempt with the complete body was invalid too.
 fn create_incomplete_body_problem(detail: String) -> Problem {
     Problem::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
+}
+
+fn check_encoding(request: &Request) -> Result<(), Problem> {
+    let mut encodings = request.headers().get_all(header::CONTENT_ENCODING).iter();
+    match encodings.find(|encoding| !encoding.as_bytes().eq_ignore_ascii_case(b"identity")) {
+        None => Ok(()),
+        Some(encoding) => Err(Problem::new(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "unsupported_encoding",
+            format!("the header Content-Encoding is {encoding:?}; send the body uncompressed"),
+        )),
+    }
 }
 
 fn check_length(byte_count: usize, max_bytes: usize) -> Result<(), Problem> {

@@ -1,7 +1,8 @@
 //! Bounds the descriptors and the buffers of callers' connections, over both ports.
 //!
 //! At a limit, the table evicts a connection instead of refusing the next one. So a caller that
-//! holds resources without progress loses them, and other callers go on.
+//! holds resources without progress loses them, and other callers go on. A connection whose caller
+//! waits for the server is never evicted. A limit on those leaves others to evict.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,7 +11,17 @@ use std::time::{Duration, Instant};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-const MAX_CONNECTION_COUNT: usize = 8192;
+use crate::memory_limit::find_memory_bytes;
+
+/// Connections may take this fraction of the memory, and so may requests in flight.
+const MEMORY_DIVISOR: usize = 8;
+/// With the buffers of TLS and of the kernel.
+const CONNECTION_BYTES: usize = 64 << 10;
+/// The state of a request, without its body and its response's.
+pub(crate) const REQUEST_BYTES: usize = 8 << 10;
+/// A machine with less memory has the limits of this amount.
+const MIN_MEMORY_BYTES: usize = 4 << 30;
+const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Each can hold a TLS handshake or unfinished headers.
 const MAX_ANONYMOUS_COUNT: usize = 2500;
 /// Above this total, a buffer older than `BUFFER_TIMEOUT` costs its connection.
@@ -23,12 +34,19 @@ const BUFFER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct ConnectionTable {
     state: Arc<Mutex<TableState>>,
     descriptors: Arc<Semaphore>,
+    /// Of the connections with a request in flight.
+    max_busy_count: usize,
+    max_request_count: usize,
 }
 
 #[derive(Default)]
 struct TableState {
     connections: HashMap<u64, ConnectionEntry>,
-    anonymous_count: usize,
+    /// The IDs of the connections without valid credentials, by their last use.
+    anonymous_connections: BTreeMap<u64, u64>,
+    /// The same for the others that have no request in flight.
+    idle_connections: BTreeMap<u64, u64>,
+    request_count: usize,
     /// Oldest first.
     buffers: BTreeMap<u64, BufferEntry>,
     buffered_bytes: usize,
@@ -37,8 +55,8 @@ struct TableState {
 }
 
 struct ConnectionEntry {
-    is_authenticated: bool,
     last_use: u64,
+    request_count: usize,
     eviction: Arc<Notify>,
 }
 
@@ -61,15 +79,25 @@ pub(crate) struct BufferCharge {
     id: u64,
 }
 
+/// Protects its connection from eviction until it is dropped.
+pub(crate) struct RequestGuard(ConnectionSlot);
+
 impl ConnectionTable {
     /// Leaves half of the open-file limit to the node's files and peers.
     pub fn from_open_file_limit() -> Self {
         let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        Self::new((limit / 2).min(MAX_CONNECTION_COUNT))
+        let memory_bytes = (find_memory_bytes().unwrap_or(0) as usize).max(MIN_MEMORY_BYTES);
+        let budget_bytes = memory_bytes / MEMORY_DIVISOR;
+        Self::new((limit / 2).min(budget_bytes / CONNECTION_BYTES), budget_bytes / REQUEST_BYTES)
     }
 
-    fn new(max_connection_count: usize) -> Self {
-        Self { state: Arc::default(), descriptors: Arc::new(Semaphore::new(max_connection_count)) }
+    fn new(max_connection_count: usize, max_request_count: usize) -> Self {
+        Self {
+            state: Arc::default(),
+            descriptors: Arc::new(Semaphore::new(max_connection_count)),
+            max_busy_count: max_connection_count - max_connection_count.div_ceil(8),
+            max_request_count,
+        }
     }
 
     /// Runs the future from `serve` until it ends or is evicted. Waits while an evicted connection
@@ -92,13 +120,14 @@ impl ConnectionTable {
     }
 
     async fn acquire_descriptor(&self) -> OwnedSemaphorePermit {
-        {
+        let make_room = || {
             let mut state = self.lock_state();
-            if self.descriptors.available_permits() == 0
-                || state.anonymous_count >= MAX_ANONYMOUS_COUNT
-            {
-                state.evict_idle_connection();
-            }
+            let has_room = self.descriptors.available_permits() > 0
+                && state.anonymous_connections.len() < MAX_ANONYMOUS_COUNT;
+            has_room || state.evict_idle_connection()
+        };
+        while !make_room() {
+            tokio::time::sleep(EVICTION_RETRY_DELAY).await;
         }
         Arc::clone(&self.descriptors).acquire_owned().await.expect("the semaphore is never closed")
     }
@@ -116,29 +145,45 @@ impl TableState {
 
     fn insert_connection(&mut self, eviction: Arc<Notify>) -> u64 {
         let id = self.take_sequence();
-        self.connections
-            .insert(id, ConnectionEntry { is_authenticated: false, last_use: id, eviction });
-        self.anonymous_count += 1;
+        let entry = ConnectionEntry { last_use: id, request_count: 0, eviction };
+        self.connections.insert(id, entry);
+        self.anonymous_connections.insert(id, id);
         id
+    }
+
+    /// Marks an open connection as authenticated and just used, and changes its requests in flight.
+    fn record_use(&mut self, id: u64, request_count_change: isize) {
+        self.request_count = self.request_count.strict_add_signed(request_count_change);
+        let sequence = self.take_sequence();
+        let Some(entry) = self.connections.get_mut(&id) else { return };
+        self.anonymous_connections.remove(&entry.last_use);
+        self.idle_connections.remove(&entry.last_use);
+        entry.last_use = sequence;
+        entry.request_count = entry.request_count.strict_add_signed(request_count_change);
+        if entry.request_count == 0 {
+            self.idle_connections.insert(sequence, id);
+        }
     }
 
     fn remove_connection(&mut self, id: u64) {
         let Some(entry) = self.connections.remove(&id) else { return };
         entry.eviction.notify_one();
-        self.anonymous_count -= usize::from(!entry.is_authenticated);
+        self.anonymous_connections.remove(&entry.last_use);
+        self.idle_connections.remove(&entry.last_use);
         let buffers = self.buffers.extract_if(.., |_, buffer| buffer.connection == id);
         self.buffered_bytes -= buffers.map(|(_, buffer)| buffer.byte_count).sum::<usize>();
     }
 
     /// Anonymous connections go first, unless they are few: a new caller needs time to authenticate.
-    fn evict_idle_connection(&mut self) {
-        let has_many_anonymous = self.anonymous_count * 8 >= self.connections.len();
-        let entries = self.connections.iter();
-        if let Some((&id, _)) = entries
-            .min_by_key(|(_, entry)| (has_many_anonymous && entry.is_authenticated, entry.last_use))
-        {
-            self.remove_connection(id);
-        }
+    /// Returns false if every connection has a request in flight.
+    fn evict_idle_connection(&mut self) -> bool {
+        let anonymous_count = self.anonymous_connections.len();
+        let has_many_anonymous =
+            anonymous_count >= MAX_ANONYMOUS_COUNT || anonymous_count * 8 >= self.connections.len();
+        let oldest_idle = self.idle_connections.first_key_value().filter(|_| !has_many_anonymous);
+        let oldest =
+            self.anonymous_connections.first_key_value().into_iter().chain(oldest_idle).min();
+        oldest.map(|(_, &id)| id).inspect(|&id| self.remove_connection(id)).is_some()
     }
 
     fn evict_buffers(&mut self) {
@@ -156,12 +201,24 @@ impl TableState {
 impl ConnectionSlot {
     /// Records a request with valid credentials.
     pub fn record_use(&self) {
-        let state = &mut *self.table.lock_state();
-        let sequence = state.take_sequence();
-        if let Some(entry) = state.connections.get_mut(&self.id) {
-            state.anonymous_count -= usize::from(!entry.is_authenticated);
-            (entry.is_authenticated, entry.last_use) = (true, sequence);
-        }
+        self.table.lock_state().record_use(self.id, 0);
+    }
+
+    /// Returns whether the limits admit another request in flight on this connection.
+    pub fn can_start_request(&self) -> bool {
+        let state = self.table.lock_state();
+        let busy_count = state.connections.len()
+            - state.anonymous_connections.len()
+            - state.idle_connections.len();
+        let is_busy = state.connections.get(&self.id).is_some_and(|entry| entry.request_count > 0);
+        state.request_count < self.table.max_request_count
+            && (is_busy || busy_count < self.table.max_busy_count)
+    }
+
+    /// For a complete request with valid credentials.
+    pub fn start_request(&self) -> RequestGuard {
+        self.table.lock_state().record_use(self.id, 1);
+        RequestGuard(self.clone())
     }
 
     pub fn charge_buffer(&self, byte_count: usize) -> BufferCharge {
@@ -175,6 +232,12 @@ impl ConnectionSlot {
             state.evict_buffers();
         }
         BufferCharge { table: self.table.clone(), id }
+    }
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.0.table.lock_state().record_use(self.0.id, -1);
     }
 }
 
@@ -206,7 +269,7 @@ mod tests {
 
     #[tokio::test]
     async fn anonymous_connections_evict_only_each_other() {
-        let table = ConnectionTable::new(2);
+        let table = ConnectionTable::new(2, 2);
         let authenticated = open_connection(&table).await;
         authenticated.record_use();
         let (first, second) = (open_connection(&table).await, open_connection(&table).await);
@@ -214,8 +277,34 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn connection_with_a_request_in_flight_is_not_evicted() {
+        let table = ConnectionTable::new(2, 2);
+        let (busy, idle) = (open_connection(&table).await, open_connection(&table).await);
+        let request = busy.start_request();
+        idle.record_use();
+        let third = open_connection(&table).await;
+        assert_eq!([&busy, &idle, &third].map(is_open), [true, false, true]);
+        drop(request);
+        third.record_use();
+        open_connection(&table).await;
+        assert_eq!([&busy, &third].map(is_open), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn requests_and_busy_connections_are_limited() {
+        let table = ConnectionTable::new(2, 2);
+        let (first, second) = (open_connection(&table).await, open_connection(&table).await);
+        let _request = first.start_request();
+        assert_eq!([&first, &second].map(ConnectionSlot::can_start_request), [true, false]);
+        let second_request = first.start_request();
+        assert!(!first.can_start_request());
+        drop(second_request);
+        assert!(first.can_start_request());
+    }
+
+    #[tokio::test]
     async fn oldest_buffer_is_evicted_at_the_limit_but_a_single_one_never() {
-        let table = ConnectionTable::new(2);
+        let table = ConnectionTable::new(2, 2);
         let (first, second) = (open_connection(&table).await, open_connection(&table).await);
         let _charge = first.charge_buffer(2 * HARD_BUFFER_LIMIT_BYTES);
         assert!(is_open(&first));

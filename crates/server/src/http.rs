@@ -1,15 +1,19 @@
-//! The HTTP listener.
+//! The HTTP listener. It serves HTTP/1 and HTTP/2, also without TLS by prior knowledge.
 
 use std::convert::Infallible;
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::{pin::pin, time::Duration};
 
-use axum::body::{Body, Bytes};
-use axum::{Router, extract::Request, response::Response};
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{StatusCode, Version, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Router, extract::Request};
 use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
-use hyper::{body::Incoming, server::conn::http1};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::{server::conn::auto, service::TowerToHyperService};
 use mergeledger_transport::TlsAcceptor;
 use mergeledger_types::AuthenticationHook;
 use prometheus_client::registry::Registry;
@@ -17,7 +21,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::{sync::watch, time::timeout};
 
-use crate::connection_table::{BufferCharge, ConnectionSlot, ConnectionTable};
+use crate::connection_table::{
+    BufferCharge, ConnectionSlot, ConnectionTable, REQUEST_BYTES, RequestGuard,
+};
 use crate::listener::accept_stream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +33,12 @@ const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// A request line of 64 KiB, which a read of many accounts needs, and ordinary headers.
 const MAX_HEADER_BYTES: usize = 80 << 10;
+
+/// Of one HTTP/2 connection. A payment takes a block, so a busy caller needs many.
+const MAX_STREAM_COUNT: u32 = 10_000;
+
+/// Lets a connection that was accepted just before the listener closed send its request.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What an HTTP listener serves beside the monitoring routes.
 #[derive(Default)]
@@ -40,8 +52,9 @@ pub struct HttpApi {
 pub(crate) struct ConnectionDrain(watch::Sender<()>);
 
 impl ConnectionDrain {
-    /// Closes idle connections at once, and the others after their current response.
+    /// Closes the idle connections, and the others after their current responses.
     pub async fn close_connections(self) {
+        timeout(FIRST_REQUEST_TIMEOUT, self.0.closed()).await.ok();
         self.0.send_replace(());
         self.0.closed().await;
     }
@@ -57,7 +70,9 @@ pub(crate) async fn serve_http(
 ) -> ConnectionDrain {
     let (drain, mut stop_signal) = (watch::Sender::new(()), pin!(stop_signal));
     loop {
+        // Closing the listener resets the connections in its backlog, so those come first.
         let stream = tokio::select! {
+            biased;
             (stream, _) = accept_stream(&listener) => stream,
             () = &mut stop_signal => return ConnectionDrain(drain),
         };
@@ -74,15 +89,22 @@ pub(crate) async fn serve_http(
 }
 
 async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
     router: Router,
     slot: ConnectionSlot,
     mut drain: watch::Receiver<()>,
 ) {
-    let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_READ_TIMEOUT);
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(HEADER_READ_TIMEOUT);
     // With `writev`, hyper holds a response's bytes, and so their charge, until they are written.
-    builder.max_buf_size(MAX_HEADER_BYTES).writev(true);
+    builder.http1().max_buf_size(MAX_HEADER_BYTES).writev(true);
+    builder.http2().timer(TokioTimer::new()).keep_alive_interval(HEADER_READ_TIMEOUT);
+    builder
+        .http2()
+        .max_concurrent_streams(MAX_STREAM_COUNT)
+        .max_header_list_size(MAX_HEADER_BYTES as u32);
+    // A caller whose requests time out resets all its streams at once.
+    builder.http2().max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize);
     let service = service_fn(move |request| serve_request(router.clone(), slot.clone(), request));
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let result = tokio::select! {
@@ -101,15 +123,81 @@ async fn serve_connection(
 async fn serve_request(
     router: Router,
     slot: ConnectionSlot,
-    mut request: Request<Incoming>,
+    request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
-    let hook_slot = slot.clone();
-    request.extensions_mut().insert(AuthenticationHook(Arc::new(move || hook_slot.record_use())));
-    let response = TowerToHyperService::new(router).call(request).await?;
-    let charge_bytes = move |bytes: Bytes| {
-        Bytes::from_owner(ChargedBytes { _charge: slot.charge_buffer(bytes.len()), bytes })
+    // An HTTP/1 connection has one request at a time, which the limit on connections covers.
+    let stream_bytes = (request.version() == Version::HTTP_2)
+        .then(|| REQUEST_BYTES + count_header_bytes(&request));
+    let guard = Arc::new(OnceLock::new());
+    // The monitoring routes need no token, and answer at any load.
+    let response =
+        if request.headers().contains_key(header::AUTHORIZATION) && !slot.can_start_request() {
+            create_overload_response()
+        } else {
+            let request = track_request(request, &slot, &guard, stream_bytes);
+            TowerToHyperService::new(router).call(request).await?
+        };
+    // HTTP/2 takes no frame while the caller grants no window.
+    let body_bytes = response.body().size_hint().lower() as usize;
+    let mut stream_charge = stream_bytes.map(|bytes| slot.charge_buffer(bytes + body_bytes));
+    let mut charge_bytes = move |bytes: Bytes| {
+        let byte_count = bytes.len() + stream_charge.take().and(stream_bytes).unwrap_or(0);
+        Bytes::from_owner(ChargedBytes { _charge: slot.charge_buffer(byte_count), bytes })
     };
-    Ok(response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&charge_bytes)))))
+    Ok(response
+        .map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut charge_bytes)))))
+}
+
+/// Fills `guard` once the request is authenticated and complete. Until then the connection can be
+/// evicted, so that slow uploads cannot keep other callers out. Nothing has been submitted by then.
+fn track_request(
+    mut request: Request<Incoming>,
+    slot: &ConnectionSlot,
+    guard: &Arc<OnceLock<RequestGuard>>,
+    stream_bytes: Option<usize>,
+) -> Request {
+    let (is_complete, is_authenticated) =
+        (request.body().is_end_stream(), Arc::new(AtomicBool::new(false)));
+    let (request_slot, guard) = (slot.clone(), Arc::downgrade(guard));
+    let start_request =
+        move || _ = guard.upgrade().map(|guard| guard.set(request_slot.start_request()));
+    if is_complete {
+        request.extensions_mut().insert(AuthenticationHook(Arc::new(start_request)));
+        return request.map(Body::new);
+    }
+    let (hook_slot, hook_flag) = (slot.clone(), Arc::clone(&is_authenticated));
+    request.extensions_mut().insert(AuthenticationHook(Arc::new(move || {
+        hook_slot.record_use();
+        hook_flag.store(true, Ordering::Relaxed);
+    })));
+    let charge = stream_bytes.map(|bytes| slot.charge_buffer(bytes));
+    let finish_body = async move {
+        drop(charge);
+        if is_authenticated.load(Ordering::Relaxed) {
+            start_request();
+        }
+        None
+    };
+    request.map(|body| Body::new(body.with_trailers(finish_body)))
+}
+
+fn count_header_bytes(request: &Request<Incoming>) -> usize {
+    let field_bytes =
+        request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    field_bytes.sum::<usize>()
+        + request.uri().path_and_query().map_or(0, |path| path.as_str().len())
+}
+
+fn create_overload_response() -> Response {
+    let status = StatusCode::TOO_MANY_REQUESTS;
+    let problem = serde_json::json!({
+        "title": status.canonical_reason(),
+        "status": status.as_u16(),
+        "code": "overloaded",
+        "detail": "this server has reached its limit of requests in flight; nothing was submitted",
+    });
+    let headers = [(header::CONTENT_TYPE, "application/problem+json"), (header::RETRY_AFTER, "1")];
+    (status, headers, problem.to_string()).into_response()
 }
 
 struct ChargedBytes {

@@ -33,4 +33,4 @@ pub use http::HttpApi;
 pub use memory_limit::find_memory_bytes;
 pub use node_file::NodeFile;
 pub use process::{count_available_cores, lower_thread_priority, raise_open_file_limit};
-pub use startup::run_node;
+pub use startup::{ignore_hangup_signal, run_node};

@@ -181,7 +181,14 @@ fn start_http(
     Ok(())
 }
 
+/// Log rotation and attempted reloads send SIGHUP, and systemd does not restart a
+/// process that it has ended. The handler lasts until the process exits.
+pub fn ignore_hangup_signal() -> io::Result<()> {
+    signal(SignalKind::hangup()).map(drop)
+}
+
 fn forward_signals(inputs: &InputSender) -> io::Result<()> {
+    ignore_hangup_signal()?;
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, inputs) = (signal(kind)?, inputs.clone());
         tokio::spawn(async move {

@@ -1,12 +1,14 @@
-//! rustls configurations: TLS 1.3 only, AES-128-GCM preferred, no session resumption.
+//! rustls configurations: AES-128-GCM preferred, and no session resumption. The ledger's own
+//! protocol uses only TLS 1.3.
 
 use std::{path::Path, sync::Arc};
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
-use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::version::{TLS12, TLS13};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificate::parse_certificate;
@@ -32,9 +34,7 @@ impl Credentials {
 
 /// Creates an acceptor that presents the certificate and asks for none, for HTTPS.
 pub fn create_https_acceptor(credentials: &Credentials) -> Result<TlsAcceptor, TransportError> {
-    let config =
-        build_server_config(parse_identity(credentials)?, WebPkiClientVerifier::no_client_auth())?;
-    Ok(Arc::new(config).into())
+    build_https_acceptor(parse_identity(credentials)?)
 }
 
 /// Like [`create_https_acceptor`], with a certificate chain and a key from PEM files.
@@ -49,7 +49,14 @@ pub fn load_https_acceptor(
         .map_err(|error| create_error(chain_path, error))?;
     let key =
         PrivateKeyDer::from_pem_file(key_path).map_err(|error| create_error(key_path, error))?;
-    let config = build_server_config((chain, key), WebPkiClientVerifier::no_client_auth())?;
+    build_https_acceptor((chain, key))
+}
+
+/// Common proxies offer only TLS 1.2 to their upstream servers by default.
+fn build_https_acceptor(identity: Identity) -> Result<TlsAcceptor, TransportError> {
+    let mut config =
+        build_server_config(identity, WebPkiClientVerifier::no_client_auth(), &[&TLS13, &TLS12])?;
+    config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
     Ok(Arc::new(config).into())
 }
 
@@ -69,7 +76,7 @@ pub(crate) fn create_server_config(
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
         .build()
         .map_err(TransportError::from_credentials_error)?;
-    build_server_config(parse_identity(credentials)?, verifier)
+    build_server_config(parse_identity(credentials)?, verifier, &[&TLS13])
 }
 
 pub(crate) fn create_client_config(
@@ -87,13 +94,15 @@ pub(crate) fn create_client_config(
 fn build_server_config(
     (chain, key): Identity,
     verifier: Arc<dyn ClientCertVerifier>,
+    versions: &[&'static SupportedProtocolVersion],
 ) -> Result<ServerConfig, TransportError> {
     let mut config = ServerConfig::builder_with_provider(create_provider())
-        .with_protocol_versions(&[&TLS13])?
+        .with_protocol_versions(versions)?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
     config.ignore_client_order = true;
     config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
     Ok(config)
 }
 
@@ -106,6 +115,10 @@ fn create_provider() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ring::cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        ring::cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
     ];
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }

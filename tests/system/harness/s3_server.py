@@ -1,8 +1,13 @@
-"""An in-memory S3 server on loopback, with the bucket `bucket`."""
+"""An in-memory S3 server on loopback, with the bucket `bucket`.
 
+Uploads need a checksum, as in a bucket with Object Lock. The server has no `DeleteObjects`.
+"""
+
+import base64
 import hashlib
 import os
 import re
+import ssl
 import threading
 from collections.abc import Mapping
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -12,14 +17,16 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 class S3Server(ThreadingHTTPServer):
     """Also sets the credentials of the programs that are started later."""
 
-    def __init__(self) -> None:
+    def __init__(self, tls_context: ssl.SSLContext | None = None) -> None:
         super().__init__(("127.0.0.1", 0), S3Handler)
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_side=True)
         self.objects: dict[str, bytes] = {}
         self.request_lines: list[str] = []
         self.page_size = 1000
         # A server that ignores `list-type=2` sends `NextMarker` instead.
         self.token_element = "NextContinuationToken"
-        self.endpoint = f"http://127.0.0.1:{self.server_port}"
+        self.endpoint = f"{'https' if tls_context else 'http'}://127.0.0.1:{self.server_port}"
         self.archive_url = f"s3://bucket/ledger?endpoint={self.endpoint}"
         os.environ.update(AWS_ACCESS_KEY_ID="test-key", AWS_SECRET_ACCESS_KEY="test-secret")
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -61,16 +68,17 @@ class S3Handler(BaseHTTPRequestHandler):
         key = unquote(url.path).removeprefix("/bucket").lstrip("/")
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.request_lines.append(self.requestline)
-        if self.command == "PUT" and "If-None-Match" in self.headers and key in objects:
+        checksum = base64.b64encode(hashlib.sha256(body).digest()).decode()
+        if self.command == "PUT" and self.headers.get("x-amz-checksum-sha256") != checksum:
+            self.send_s3_error(400, "InvalidRequest")
+        elif self.command == "PUT" and "If-None-Match" in self.headers and key in objects:
             self.send_s3_error(412, "PreconditionFailed")
         elif self.command == "PUT":
             objects[key] = body
             self.send_content(200, headers={"ETag": compute_etag(body)})
-        elif self.command == "POST":
-            [key] = re.findall("<Key>(.*?)</Key>", body.decode())
+        elif self.command == "DELETE":
             objects.pop(key, None)
-            result = f"<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>"
-            self.send_content(200, result.encode())
+            self.send_content(204)
         elif not key:
             query = dict(parse_qsl(url.query, keep_blank_values=True))
             self.send_content(200, self.server.format_listing(query).encode())
@@ -79,7 +87,7 @@ class S3Handler(BaseHTTPRequestHandler):
         else:
             self.send_object(content)
 
-    do_GET = do_HEAD = do_PUT = do_POST = handle_request
+    do_GET = do_HEAD = do_PUT = do_DELETE = handle_request
 
     def send_object(self, content: bytes) -> None:
         headers = {"ETag": compute_etag(content), "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}

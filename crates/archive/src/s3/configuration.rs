@@ -1,8 +1,11 @@
 //! Configures `object_store` from an archive's URL and the environment.
 
+use std::{env, fmt::Display, fs};
+
 use mergeledger_types::is_loopback_host;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum, S3ConditionalPut};
 use object_store::{ClientConfigKey, RetryConfig};
+use reqwest::Certificate;
 use url::Url;
 
 use super::transport::Connector;
@@ -24,7 +27,21 @@ pub fn create_store(location: &S3Location, monitor: ProgressMonitor) -> Result<A
     // Callers repeat failed calls, and should report an outage early.
     let retry = RetryConfig { retry_timeout: monitor.timeout / 3, ..RetryConfig::default() };
     let builder = configure_s3(AmazonS3Builder::from_env(), location)?.with_retry(retry);
-    builder.with_http_connector(Connector { monitor }).build().map_err(|error| error.to_string())
+    let connector = Connector { monitor, authorities: load_authorities()? };
+    builder.with_http_connector(connector).build().map_err(|error| error.to_string())
+}
+
+/// Returns the certificates that replace the platform's, as they do in Amazon's own tools.
+fn load_authorities() -> Result<Option<Vec<Certificate>>, String> {
+    let Some(path) = env::var_os("AWS_CA_BUNDLE").filter(|path| !path.is_empty()) else {
+        return Ok(None);
+    };
+    let describe_error = |error: &dyn Display| format!("AWS_CA_BUNDLE {}: {error}", path.display());
+    let pem = fs::read(&path).map_err(|error| describe_error(&error))?;
+    match Certificate::from_pem_bundle(&pem).map_err(|error| describe_error(&error))? {
+        certificates if certificates.is_empty() => Err(describe_error(&"no PEM certificate")),
+        certificates => Ok(Some(certificates)),
+    }
 }
 
 fn configure_s3(
@@ -61,6 +78,8 @@ fn configure_s3(
     for (key, name) in SIGNED_SETTINGS {
         check_setting(name, &builder.get_config_value(&key).unwrap_or_default())?;
     }
+    // A bucket with Object Lock requires a checksum, and some servers lack `DeleteObjects`.
+    builder = builder.with_checksum_algorithm(Checksum::SHA256).with_disable_bulk_delete(true);
     Ok(builder.with_bucket_name(&location.bucket).with_conditional_put(S3ConditionalPut::ETagMatch))
 }
 

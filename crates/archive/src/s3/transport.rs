@@ -34,16 +34,21 @@ const MAX_DOCUMENT_BYTES: usize = 16 << 20;
 #[derive(Debug)]
 pub struct Connector {
     pub monitor: ProgressMonitor,
+    /// `None` trusts the platform's.
+    pub authorities: Option<Vec<reqwest::Certificate>>,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
-        let builder = match allows_http.as_deref() {
+        let mut builder = match allows_http.as_deref() {
             // A proxy or a redirect would take unencrypted payments and credentials off the machine.
             Some("true") => reqwest::Client::builder().no_proxy().redirect(Policy::none()),
             _ => reqwest::Client::builder().https_only(true),
         };
+        if let Some(authorities) = &self.authorities {
+            builder = builder.tls_certs_only(authorities.iter().cloned());
+        }
         let client = builder
             .connect_timeout(CONNECT_TIMEOUT)
             .dns_resolver(SharedResolver)

@@ -27,6 +27,7 @@ pub struct Arguments {
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
+    mergeledger_server::ignore_hangup_signal()?;
     let stop_signal = listen_for_stop_signal()?;
     let profile = options.load_profile()?;
     if let Principal::Client { role, .. } = profile.credentials.get_principal()? {

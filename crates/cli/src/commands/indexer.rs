@@ -42,6 +42,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         print_result(options, &serde_json::json!({"indexer": null}), "the cluster has no indexer")?;
         return Ok(ExitStatus::Success);
     }
+    mergeledger_server::ignore_hangup_signal()?;
     let stop_signal = listen_for_stop_signal()?;
     let profile = options.load_profile()?;
     ensure!(
