@@ -1,7 +1,8 @@
 //! The events of a history. Each is self-contained, so histories merge by concatenation.
 
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, Operation, Outcome, ParentState, PaymentId, StoredOperation,
+    Account, AccountId, BlockNumber, Operation, Outcome, ParentState, PaymentId, ShardCount,
+    StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,9 @@ pub enum HistoryEvent {
     /// The cluster had no fault in these blocks. So it released each hold within `max_delay_micros` of
     /// its expiry, or of `first_block` if that is later. Elsewhere, an expiry may be arbitrarily late.
     ExpiryBound { first_block: BlockNumber, last_block: BlockNumber, max_delay_micros: u64 },
+    /// From `first_block` on, each shard has at most `max_count` open holds. Without this event, or with
+    /// an unchecked account, `too_many_holds` is always accepted.
+    OpenHoldLimit { first_block: BlockNumber, shard_count: ShardCount, max_count: u32 },
     /// The recorder has written an event for each of its submissions.
     RecordingEnd,
 }

@@ -17,6 +17,7 @@ mod event;
 mod families;
 mod file;
 mod funding;
+mod open_holds;
 mod outcomes;
 mod parents;
 mod periods;
@@ -35,6 +36,7 @@ pub use event::{HistoryEvent, SubmissionResult};
 pub use file::{HISTORY_VERSION, HistoryError, HistoryWriter, read_history_file};
 pub use report::{CheckReport, Violation, ViolationKind};
 
+use open_holds::OpenHoldCounts;
 use outcomes::OutcomeLog;
 use parents::Parent;
 use periods::BlockTimes;
@@ -67,12 +69,13 @@ struct Checker {
     times: BlockTimes,
     /// The first and last block of each, and the maximum delay in microseconds.
     expiry_bounds: Vec<([BlockNumber; 2], u64)>,
+    open_holds: Option<OpenHoldCounts>,
     report: CheckReport,
 }
 
 impl Checker {
     fn add_event(&mut self, event: HistoryEvent) {
-        let Self { outcomes, reads, activations, times, expiry_bounds, report } = self;
+        let Self { outcomes, reads, activations, times, expiry_bounds, open_holds, report } = self;
         report.event_count += 1;
         match event {
             HistoryEvent::Submission { operation, result } => {
@@ -104,12 +107,23 @@ impl Checker {
             HistoryEvent::ExpiryBound { first_block, last_block, max_delay_micros } => {
                 expiry_bounds.push(([first_block, last_block], max_delay_micros))
             }
+            HistoryEvent::OpenHoldLimit { first_block, shard_count, max_count } => {
+                *open_holds = Some(OpenHoldCounts::new(first_block, shard_count, max_count))
+            }
             HistoryEvent::RecordingEnd => {}
         }
     }
 
     fn create_report(self) -> CheckReport {
-        let Self { mut outcomes, mut reads, activations, times, expiry_bounds, mut report } = self;
+        let Self {
+            mut outcomes,
+            mut reads,
+            activations,
+            times,
+            expiry_bounds,
+            open_holds,
+            mut report,
+        } = self;
         let opening_block = reads.get_opening_block();
         let resolution = outcomes.resolve_outcomes(opening_block, &mut report);
         let mut ledger = Ledger::new(
@@ -120,6 +134,7 @@ impl Checker {
             times,
         );
         report.unchecked_account_count = ledger.unchecked_accounts.len() as u64;
+        ledger.parents.open_holds = open_holds.filter(|_| ledger.unchecked_accounts.is_empty());
         for decisions in resolution.decisions.chunk_by(|left, right| left.block == right.block) {
             let block = decisions[0].block;
             reads.check_reads_before(Some(block), &mut ledger, &mut report);

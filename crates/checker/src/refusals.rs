@@ -8,7 +8,7 @@ use mergeledger_types::RefusalReason::{
     PaymentNotSettleable, PeriodCapExceeded, PeriodCountExceeded, TooManyHolds, TooManySettlements,
 };
 use mergeledger_types::{
-    AccountId, AccountOpening, Body, Operation, Refusal, Settlement, SettlementAction,
+    AccountId, AccountOpening, Body, Operation, PaymentId, Refusal, Settlement, SettlementAction,
 };
 
 use crate::CheckReport;
@@ -29,7 +29,7 @@ pub fn check_refusal(
 ) {
     let is_about_unchecked_account =
         refusal.account.is_some_and(|account| ledger.is_unchecked(account));
-    let possible_refusals = find_possible_refusals(ledger, changes, body);
+    let possible_refusals = find_possible_refusals(ledger, changes, *id, body);
     let is_correct = possible_refusals.contains(&refusal);
     if !is_correct && !is_about_unchecked_account {
         let has_cause = |it: &Refusal| ![Contended, TooManyHolds].contains(&it.reason);
@@ -53,7 +53,12 @@ impl Refusals {
     }
 }
 
-fn find_possible_refusals(ledger: &Ledger, changes: &BlockChanges, body: &Body) -> Vec<Refusal> {
+fn find_possible_refusals(
+    ledger: &Ledger,
+    changes: &BlockChanges,
+    id: PaymentId,
+    body: &Body,
+) -> Vec<Refusal> {
     let mut refusals = Refusals::default();
     match *body {
         Body::CreateAccount { account, asset, .. }
@@ -77,8 +82,9 @@ fn find_possible_refusals(ledger: &Ledger, changes: &BlockChanges, body: &Body) 
     if let Body::Hold(hold) = body {
         let may_be_invalid = evaluate_expiry(hold.expiry, changes.time).may_be_invalid;
         refusals.add_if(may_be_invalid, InvalidExpiry, None);
-        // A history has neither the shards nor their limit.
-        refusals.add_if(true, TooManyHolds, None);
+        let open_holds = ledger.parents.open_holds.as_ref();
+        let may_be_full = open_holds.is_none_or(|counts| counts.may_be_full(id, changes.block));
+        refusals.add_if(may_be_full, TooManyHolds, None);
     }
     if matches!(body, Body::Sweep(_)) {
         refusals

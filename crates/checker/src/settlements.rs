@@ -13,6 +13,7 @@ use crate::ViolationKind::{
 };
 use crate::deltas::Deltas;
 use crate::families::Families;
+use crate::open_holds::OpenHoldCounts;
 use crate::parents::{MICROS_PER_SECOND, Parent, SettledLeg};
 use crate::periods::{BlockTime, BlockTimes};
 
@@ -36,6 +37,7 @@ pub struct Parents {
     pub records: HashMap<PaymentId, SettlementRecord>,
     /// The holds, and the named payments that can be settled.
     pub states: HashMap<PaymentId, Parent>,
+    pub open_holds: Option<OpenHoldCounts>,
 }
 
 /// A committed settlement, with the amount of its outcome.
@@ -85,6 +87,12 @@ impl Parents {
             }
         }
         self.states.extend(new_states);
+        if let Some(open_holds) = &mut self.open_holds {
+            let is_closed_now = |id: &PaymentId| {
+                self.states[id].hold.is_some_and(|hold| hold.closing_block == Some(time.block))
+            };
+            open_holds.close_holds(settled.previous_states.keys().copied().filter(is_closed_now));
+        }
         settled
     }
 
@@ -101,6 +109,9 @@ impl Parents {
         {
             let message = format_args!("{time:?} committed {id} ({hold:?}) with an invalid expiry");
             report.add_violation(LimitBroken, message);
+        }
+        if let (Body::Hold(_), Some(open_holds)) = (body, &mut self.open_holds) {
+            open_holds.place_hold(*id, time.block, report);
         }
         if matches!(body, Body::Hold(_)) || self.outcome_blocks.contains_key(id) {
             self.states.extend(Parent::from_request(body, time).map(|parent| (*id, parent)));

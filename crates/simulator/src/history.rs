@@ -229,6 +229,7 @@ fn classify_outcome(body: &Body, outcome: Outcome) -> Probe {
         RefusalReason::ExceedsPayment => Probe::ExceededParent,
         RefusalReason::HoldExpired => Probe::ExpiredHold,
         RefusalReason::PaymentNotFound => Probe::MissingParent,
+        RefusalReason::TooManyHolds => Probe::HoldLimit,
         _ => Probe::Refusal,
     }
 }

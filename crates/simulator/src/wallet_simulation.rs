@@ -49,6 +49,8 @@ fn draw_parameters(cluster_id: ClusterId, random: &mut Random) -> ClusterParamet
     let mut parameters = ClusterParameters::draw(&mut random.fork());
     parameters.genesis.cluster_id = cluster_id;
     parameters.genesis.rules[0].version = RulesVersion::LATEST;
+    parameters.genesis.max_open_holds_per_shard =
+        random.draw_bool(0.15).then(|| random.draw_log_uniform(1..=8) as u32);
     parameters
 }
 

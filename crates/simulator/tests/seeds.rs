@@ -3,10 +3,12 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use mergeledger_simulator::{ClusterParameters, Probe, run_modified_seed, run_seed, sweep_seeds};
+use mergeledger_simulator::{
+    ClusterParameters, Probe, run_modified_seed, run_seed, run_wallet_seed, sweep_seeds,
+};
 
 /// Only wallet runs reach these.
-const WALLET_PROBES: [Probe; 11] = [
+const WALLET_PROBES: [Probe; 12] = [
     Probe::CountRefusal,
     Probe::Hold,
     Probe::Capture,
@@ -16,6 +18,7 @@ const WALLET_PROBES: [Probe; 11] = [
     Probe::ExceededParent,
     Probe::ExpiredHold,
     Probe::MissingParent,
+    Probe::HoldLimit,
     Probe::RestoredLedger,
     Probe::RestoredCheckpoint,
 ];
@@ -31,6 +34,18 @@ fn random_runs_keep_every_promise_and_reach_every_probe() {
     }
     let deferral_count = report.probes.get_count(Probe::Deferral);
     assert!(deferral_count >= seed_count, "{seed_count} seeds had only {deferral_count} deferrals");
+}
+
+#[test]
+fn wallet_runs_keep_every_promise_and_reach_their_probes() {
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(8);
+    let seed_count = if std::env::var_os("CI").is_some() { 1000 } else { 400 };
+    let report = sweep_seeds(0..seed_count, thread_count, 3, run_wallet_seed);
+    assert_eq!(report.failures, []);
+    let faults = [Probe::LeaderChange, Probe::PowerLoss, Probe::InstalledSnapshot, Probe::Deferral];
+    for probe in WALLET_PROBES.into_iter().chain(faults) {
+        assert!(report.probes.get_count(probe) > 0, "no run reached {probe:?}");
+    }
 }
 
 #[test]
@@ -56,5 +71,8 @@ fn frequent_archive_loss_drops_no_last_copy_and_is_repaired() {
 fn seed_replays_exactly() {
     for seed in 0..40 {
         assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+    for seed in 0..10 {
+        assert_eq!(run_wallet_seed(seed), run_wallet_seed(seed), "wallet seed {seed}");
     }
 }

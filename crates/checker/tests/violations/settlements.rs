@@ -425,6 +425,19 @@ fn refund_neither_uses_nor_restores_a_period_limit() {
 }
 
 #[test]
+fn checks_the_limit_on_open_holds() {
+    let limit_holds = |max_count| {
+        let (first_block, shard_count) = (BlockNumber(0), ShardCount(1));
+        HistoryEvent::OpenHoldLimit { first_block, shard_count, max_count }
+    };
+    let context = create_hold_context(&[hold_amount(2, 1, commit_in(4))]);
+    assert_detects(&context, limit_holds(2), limit_holds(1), LimitBroken);
+    let context = create_hold_context(&[limit_holds(1), void_hold(commit_amount(4, 60))]);
+    let refuse_hold = |block| hold_amount(2, 1, refuse_in(block, TooManyHolds, None));
+    assert_detects(&context, refuse_hold(4), refuse_hold(5), UnjustifiedRefusal);
+}
+
+#[test]
 fn sweep_leaves_held_funds() {
     let (context, create_sweep) =
         (create_hold_context(&[]), |amount| sweep_amount(2, 5, None, amount));

@@ -206,6 +206,11 @@ impl Cluster {
         if activations.len() > 1 {
             self.environment.probes.record_hit(Probe::RulesUpgrade);
         }
+        self.history.events.push(HistoryEvent::OpenHoldLimit {
+            first_block: self.config.origin.map_or(BlockNumber(0), |origin| origin.base_block),
+            shard_count: self.config.get_shard_count(),
+            max_count: self.config.get_max_open_hold_count(),
+        });
         let report =
             check_history(self.history.events.drain(..).chain(audit_events).chain(activations));
         assert!(report.is_ok(), "the history breaks a promise: {}", report.violations[0]);
