@@ -153,7 +153,9 @@ impl Cluster {
                 return;
             }
             let client = self.add_client(ClientOptions::default());
-            if !self.decide_operations(client, operations).iter().any(is_stored_outcome) {
+            // The result for a missing parent is unknown if the client has resent the request.
+            let results = self.run_call(client, Call::Submit(operations)).results.values();
+            if !results.filter_map(SubmitResult::get_outcome).any(|it| is_stored_outcome(&it)) {
                 return;
             }
         }
