@@ -226,10 +226,12 @@ impl Parent {
 
     pub fn collect_deltas(&self, legs: &[SettledLeg]) -> Deltas {
         let (mut deltas, mut held) = (Deltas::default(), HeldAmounts::default());
+        // The capture of a transfer is an ordinary payment, including its release.
+        let is_capture = matches!(legs[0].kind, LegKind::Capture(_));
         for &SettledLeg { leg, kind, .. } in legs {
             match (kind, self.hold) {
-                (LegKind::Extra, _) | (LegKind::Capture(_), None) => deltas.add_leg(leg, true),
-                (LegKind::Refund(_), None) => deltas.add_leg(leg, false),
+                (LegKind::Extra, _) => deltas.add_leg(leg, true),
+                (_, None) => deltas.add_leg(leg, is_capture),
                 (LegKind::Capture(_), Some(_)) => {
                     held.captured += i128::from(leg.amount);
                     deltas.add_amount((leg.from, Side::Debit, leg.asset), 0, false);

@@ -8,7 +8,7 @@ use mergeledger_types::MonotonicTime;
 pub type Slot = u32;
 
 /// Says which call an operation or key of a shared request came from, and its index in that call.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Origin {
     pub slot: Slot,
     pub index: u32,

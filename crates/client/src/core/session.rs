@@ -181,29 +181,40 @@ impl Session {
         attempt_number: u16,
         response: &Response,
     ) {
-        let tracked = dispatcher.get_task(id).expect("the task exists");
+        let tracked = dispatcher.get_tracked_task(id);
         // Outcomes can follow a rejection, but the node will not send the remaining ones.
         let is_rejected = attempt_number <= tracked.rejected_attempt_number;
-        let Owner::Batch { origins, .. } = &tracked.task.owner else {
+        let history = tracked.history;
+        let Owner::Batch { origins, missing_parents, .. } = &mut tracked.task.owner else {
             unreachable!("only a batch accepts outcomes");
         };
         let (newest_block, may_be_pending) = match response {
             Response::Executed { block, exceptions } => {
-                self.submissions.record_execution(origins, tracked.history, *block, exceptions);
+                self.submissions.record_execution(
+                    origins,
+                    history,
+                    *block,
+                    exceptions,
+                    missing_parents,
+                );
                 (Some(*block), exceptions.iter().any(|entry| entry.1 == OperationResult::Deferred))
             }
             Response::Resolved { outcomes } | Response::Replayed { outcomes } => {
                 for &(index, outcome) in outcomes {
                     let is_replay = matches!(response, Response::Replayed { .. })
-                        && tracked.history.is_earlier_submission(outcome.get_block());
+                        && history.is_earlier_submission(outcome.get_block());
                     let origin = origins[index as usize];
-                    self.submissions.record_outcome(origin, tracked.history, outcome, is_replay);
+                    self.submissions.record_outcome(origin, outcome, is_replay, missing_parents);
                 }
                 (outcomes.iter().map(|entry| entry.1.get_block()).max(), true)
             }
             _ => unreachable!("the caller selects outcomes"),
         };
-        let is_finished = !(may_be_pending && self.submissions.has_pending_operation(origins));
+        let is_finished = !(may_be_pending
+            && self.submissions.has_unanswered_operation(origins, missing_parents));
+        if is_finished {
+            self.submissions.record_missing_parents(missing_parents, history);
+        }
         newest_block.inspect(|&block| self.record_block(dispatcher, block));
         if is_finished {
             dispatcher.finish_task(node, id);

@@ -14,7 +14,7 @@ use mergeledger_types::{
 };
 
 use super::calls::{CallTable, Origin, Slot};
-use super::task::{AttemptHistory, Owner, Target, Task, TrackedTask};
+use super::task::{AttemptHistory, MissingParents, Owner, Target, Task, TrackedTask};
 use super::{CallId, CallerId, ClientOutput};
 use crate::{ClientError, SubmitResult};
 
@@ -151,6 +151,7 @@ impl Submissions {
         history: AttemptHistory,
         block: BlockNumber,
         exceptions: &[(u32, OperationResult)],
+        missing_parents: &mut MissingParents,
     ) {
         let outcome = Outcome::new(block, None);
         let create_commit = move || SubmitResult::Decided { outcome, is_replay: false };
@@ -169,25 +170,52 @@ impl Submissions {
                 }
                 OperationResult::Deferred => continue,
             };
-            self.record_outcome(origins[index], history, outcome, is_replay);
+            self.record_outcome(origins[index], outcome, is_replay, missing_parents);
         }
         self.record_results(&origins[run_start..], create_commit);
     }
 
+    /// Of the refusals that store nothing, only `PaymentNotFound` may not apply to another attempt. The
+    /// batch can be resent until all of it is answered, so that one is only added to `missing_parents`.
     pub fn record_outcome(
         &mut self,
         origin: Origin,
-        history: AttemptHistory,
         outcome: Outcome,
         is_replay: bool,
+        missing_parents: &mut MissingParents,
     ) {
-        // Of the refusals that store nothing, only this one may not apply to another attempt.
-        let reason = outcome.get_refusal().map(|refusal| refusal.reason);
-        if reason == Some(RefusalReason::PaymentNotFound) && history.has_several_attempts() {
-            self.record_failure(&[origin], &ClientError::ParentNotFoundAfterRetry);
+        if outcome.get_refusal().is_some_and(|it| it.reason == RefusalReason::PaymentNotFound) {
+            missing_parents.insert(origin, outcome);
         } else {
             self.record_results(&[origin], || SubmitResult::Decided { outcome, is_replay });
         }
+    }
+
+    /// Follows the last answer for a batch.
+    pub fn record_missing_parents(
+        &mut self,
+        missing_parents: &MissingParents,
+        history: AttemptHistory,
+    ) {
+        for (&origin, &outcome) in missing_parents {
+            if history.has_several_attempts() {
+                self.record_failure(&[origin], &ClientError::ParentNotFoundAfterRetry);
+            } else {
+                let result = SubmitResult::Decided { outcome, is_replay: false };
+                self.record_results(&[origin], || result.clone());
+            }
+        }
+    }
+
+    /// Returns whether an operation has neither a result nor an entry in `missing_parents`.
+    pub fn has_unanswered_operation(
+        &mut self,
+        origins: &[Origin],
+        missing_parents: &MissingParents,
+    ) -> bool {
+        origins.iter().any(|&origin| {
+            self.has_pending_operation(&[origin]) && !missing_parents.contains_key(&origin)
+        })
     }
 
     /// Gives a result to each operation that has none yet. Creating is cheaper than cloning.
@@ -218,7 +246,7 @@ impl Submissions {
         self.record_results(origins, || SubmitResult::Unknown);
     }
 
-    pub fn has_pending_operation(&mut self, origins: &[Origin]) -> bool {
+    fn has_pending_operation(&mut self, origins: &[Origin]) -> bool {
         origins.iter().any(|origin| {
             let call = self.calls.get_call(origin.slot);
             call.is_some_and(|call| call.is_pending[origin.index as usize])
@@ -228,10 +256,12 @@ impl Submissions {
     /// Returns `None` unless every pending operation has an archive state, and `Failed` only if all
     /// have failed.
     pub fn find_archive_state(&mut self, tracked: &TrackedTask) -> Option<ArchiveReadState> {
-        let Owner::Batch { origins, .. } = &tracked.task.owner else { return None };
+        let Owner::Batch { origins, missing_parents, .. } = &tracked.task.owner else {
+            return None;
+        };
         let mut batch_state = None;
         for (&origin, &state) in origins.iter().zip(&tracked.archive_states) {
-            if self.has_pending_operation(&[origin])
+            if self.has_unanswered_operation(&[origin], missing_parents)
                 && (state? != ArchiveReadState::Failed || batch_state.is_none())
             {
                 batch_state = state;
@@ -298,7 +328,12 @@ impl Stage {
         let mut batch = Vec::new();
         encode_batches(&self.operations, &mut batch);
         let cost = compute_batch_cost(&self.operations, batch.len());
-        let owner = Owner::Batch { caller: self.caller, origins: self.origins.clone(), cost };
+        let owner = Owner::Batch {
+            caller: self.caller,
+            origins: self.origins.clone(),
+            cost,
+            missing_parents: MissingParents::new(),
+        };
         self.leg_count = 0;
         self.operations.clear();
         self.origins.clear();

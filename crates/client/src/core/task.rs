@@ -1,11 +1,12 @@
 //! A request together with what its retries need.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_protocol::client::{
     Answer, ArchiveReadState, BlockSelector, Query, Request, RequestId, Response,
 };
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Outcome, ShardId};
 
 use super::calls::{Origin, Slot};
 use super::{CallId, CallerId};
@@ -30,12 +31,16 @@ pub enum Target {
     Node(NodeId),
 }
 
+/// A batch's refusals as `PaymentNotFound`, which wait for its other results.
+pub type MissingParents = BTreeMap<Origin, Outcome>;
+
 /// The consumer of a task's responses.
 pub enum Owner {
     Batch {
         caller: CallerId,
         origins: Vec<Origin>,
         cost: u64,
+        missing_parents: MissingParents,
     },
     Read(BlockSelector, Vec<Origin>),
     Barrier(Vec<Slot>),
