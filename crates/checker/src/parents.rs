@@ -37,7 +37,8 @@ pub struct HoldTerms {
     pub expiry_micros: Bounds<u64>,
     /// The block that took the last of the remainder.
     pub closing_block: Option<BlockNumber>,
-    status: HoldStatus,
+    /// The newest block with a settlement, and the status that each of its possible last ones would give.
+    last_settlements: (BlockNumber, [HoldStatus; 2]),
 }
 
 /// One leg of a settlement.
@@ -74,7 +75,7 @@ impl Parent {
                     payee,
                     expiry_micros,
                     closing_block: None,
-                    status: HoldStatus::Open,
+                    last_settlements: (time.block, [HoldStatus::Open; 2]),
                 };
                 Some(Self {
                     remainders: vec![Remainder { refund, is_refundable: true }],
@@ -187,13 +188,24 @@ impl Parent {
     ) {
         self.subtract_legs(legs);
         self.settlement_count += 1;
-        if let Some(hold) = self.hold.as_mut().filter(|_| self.remainders[0].refund.amount == 0) {
-            hold.closing_block = Some(block);
-            hold.status = match action {
-                SettlementAction::Capture { .. } => HoldStatus::Captured,
-                SettlementAction::Void | SettlementAction::Refund(_) => HoldStatus::Voided,
-                SettlementAction::Expire => HoldStatus::Expired,
-            };
+        let Some(hold) = &mut self.hold else { return };
+        hold.closing_block = (self.remainders[0].refund.amount == 0).then_some(block);
+        // Settlements that state their amounts have no known order within a block.
+        let (status, has_any_order) = match action {
+            SettlementAction::Capture { portion, release_remainder, .. } => {
+                (HoldStatus::Captured, portion.amount.is_some() && !release_remainder)
+            }
+            SettlementAction::Refund(portions) => {
+                (HoldStatus::Voided, portions.first().is_some_and(|it| it.amount.is_some()))
+            }
+            SettlementAction::Void => (HoldStatus::Voided, false),
+            SettlementAction::Expire => (HoldStatus::Expired, false),
+        };
+        match &mut hold.last_settlements {
+            (last_block, statuses) if *last_block == block && has_any_order => {
+                statuses[usize::from(statuses[0] != status)] = status
+            }
+            last_settlements => *last_settlements = (block, [status; 2]),
         }
     }
 
@@ -208,8 +220,12 @@ impl Parent {
             && (read.code, read.reference) == self.caller_data
             && read.settlement_count as usize == self.settlement_count
             && match (self.hold, read.hold) {
-                (Some(HoldTerms { payee, expiry_micros, status, .. }), Some(read)) => {
-                    (payee, status) == (read.to, read.status)
+                (Some(hold @ HoldTerms { payee, expiry_micros, .. }), Some(read)) => {
+                    let statuses = hold
+                        .closing_block
+                        .map_or([HoldStatus::Open; 2], |_| hold.last_settlements.1);
+                    payee == read.to
+                        && statuses.contains(&read.status)
                         && (expiry_micros.min..=expiry_micros.max).contains(&read.expires_at_micros)
                 }
                 (expected, read) => expected.is_none() && read.is_none(),

@@ -6,6 +6,9 @@ use std::cell::Cell;
 
 use mergeledger_types::{Account, PeriodUsage};
 
+use crate::delta::DemandKind;
+use crate::holds::OpenHold;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PlantedBug {
     /// Only the lowest `keep` among a shard's sweeps of an account is kept.
@@ -16,6 +19,26 @@ pub enum PlantedBug {
     MidnightKeepsDay,
     MonthEndKeepsMonth,
     NewOffsetResetsUsage,
+    MidnightKeepsCount,
+    /// The count of debits starts at 0 in each block.
+    BlockResetsCount,
+    FloorIgnoresHeld,
+    CeilingIgnoresHeld,
+    SweepKeepIncludesHeld,
+    FreezeRefusesVoid,
+    CaptureIgnoresFreeze,
+    CaptureIgnoresPeriodLimits,
+    RefundUsesPeriodLimits,
+    HoldExpiresEarly,
+    HoldExpiresLate,
+    HoldLosesCode,
+    /// Only a block with other operations of the shard has expiries.
+    IdleShardExpiresNothing,
+    HoldLimitIsOneHigher,
+    ReleaseRestoresAnyPeriod,
+    ReleaseRestoresNothing,
+    /// A restore omits the captures that leave a hold open.
+    RestoreKeepsRemainder,
 }
 
 thread_local! {
@@ -31,7 +54,22 @@ pub(crate) fn is_planted(bug: PlantedBug) -> bool {
 }
 
 /// `staged` is `stored` with the limits and the correct usage at the start of a block.
-pub(crate) fn inject_period_usage(stored: &Account, staged: Account) -> Account {
+pub(crate) fn inject_staged_account(stored: &Account, mut staged: Account) -> Account {
+    let Account { held, limits, .. } = &mut staged;
+    // An update would store the wrong limit.
+    match PLANTED_BUG.get().filter(|_| stored.limits == *limits) {
+        Some(PlantedBug::FloorIgnoresHeld) => {
+            limits.floor = limits.floor.saturating_sub_unsigned(*held)
+        }
+        Some(PlantedBug::CeilingIgnoresHeld) => {
+            limits.ceiling = limits.ceiling.saturating_add_unsigned(*held)
+        }
+        _ => {}
+    }
+    inject_period_usage(stored, staged)
+}
+
+fn inject_period_usage(stored: &Account, staged: Account) -> Account {
     let (old, new) = (stored.period_usage, staged.period_usage);
     let reset = PeriodUsage { day: new.day, ..PeriodUsage::default() };
     let [old_offset, new_offset] = [stored, &staged].map(|it| it.limits.periods.utc_offset_seconds);
@@ -45,7 +83,48 @@ pub(crate) fn inject_period_usage(stored: &Account, staged: Account) -> Account 
             PeriodUsage { debited_this_month: old.debited_this_month, ..new }
         }
         Some(PlantedBug::NewOffsetResetsUsage) if old_offset != new_offset => reset,
+        Some(PlantedBug::MidnightKeepsCount) if has_day_ended => new.with_counts(old.get_counts()),
+        Some(PlantedBug::BlockResetsCount) => PeriodUsage { debit_count_this_day: 0, ..new },
         _ => new,
     };
     Account { period_usage, ..staged }
+}
+
+/// Takes the kind of a demand of a hold or a settlement.
+pub(crate) fn inject_demand_kind(kind: DemandKind) -> DemandKind {
+    match (PLANTED_BUG.get(), kind) {
+        (Some(PlantedBug::FreezeRefusesVoid), DemandKind::Void) => DemandKind::Capture,
+        (Some(PlantedBug::CaptureIgnoresFreeze), DemandKind::Capture) => DemandKind::Void,
+        (Some(PlantedBug::CaptureIgnoresPeriodLimits), DemandKind::Payment) => DemandKind::Refund,
+        (Some(PlantedBug::RefundUsesPeriodLimits), DemandKind::Refund) => DemandKind::Payment,
+        _ => kind,
+    }
+}
+
+pub(crate) fn inject_placed_hold(mut hold: OpenHold) -> OpenHold {
+    const SHIFT_MICROS: u64 = 500_000;
+    match PLANTED_BUG.get() {
+        Some(PlantedBug::HoldExpiresEarly)
+            if hold.expires_at_micros > hold.placed_at_micros + SHIFT_MICROS =>
+        {
+            hold.expires_at_micros -= SHIFT_MICROS
+        }
+        Some(PlantedBug::HoldExpiresLate)
+            if hold.expires_at_micros < hold.placed_at_micros + 100 * SHIFT_MICROS =>
+        {
+            hold.expires_at_micros += SHIFT_MICROS
+        }
+        Some(PlantedBug::HoldLosesCode) => hold.code = 0,
+        _ => {}
+    }
+    hold
+}
+
+/// Takes the time that decides which usage a release restores.
+pub(crate) fn inject_placement_time(placed_at_micros: u64) -> u64 {
+    match PLANTED_BUG.get() {
+        Some(PlantedBug::ReleaseRestoresAnyPeriod) => placed_at_micros + 86_400_000_000,
+        Some(PlantedBug::ReleaseRestoresNothing) => 0,
+        _ => placed_at_micros,
+    }
 }

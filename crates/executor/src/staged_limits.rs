@@ -77,7 +77,7 @@ impl StagedLimits {
             Account { period_usage: usage.advance_time(&periods, self.timestamp_micros), ..account }
         };
         #[cfg(feature = "planted-bugs")]
-        let staged = crate::planted_bugs::inject_period_usage(&account, staged);
+        let staged = crate::planted_bugs::inject_staged_account(&account, staged);
         staged
     }
 

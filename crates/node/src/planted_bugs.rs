@@ -67,6 +67,8 @@ pub enum PlantedBug {
     DistantWriterAcceptsBatches,
     /// A writer stops when a sibling's decisions differ from its own.
     MismatchStopsWriter,
+    /// A parent has the state that the writer found, without the settlements of later blocks.
+    ParentStateOmitsIdWindow,
 }
 
 thread_local! {

@@ -5,16 +5,34 @@ use std::panic::{self, AssertUnwindSafe};
 use mergeledger_checker::ViolationKind;
 use mergeledger_executor::planted_bugs as rule_bugs;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
-use mergeledger_simulator::{ClusterParameters, RunReport, run_modified_seed, sweep_seeds};
+use mergeledger_simulator::{
+    ClusterParameters, RunReport, run_modified_seed, run_wallet_seed, sweep_seeds,
+};
 
 /// The same seeds pass without a planted bug, in `seeds.rs`.
 const SEED_COUNT: u64 = 2000;
+const WALLET_SEED_COUNT: u64 = 400;
 
-/// `plant` runs at the start of each seed, on that seed's thread. A panic counts only if its
-/// message contains `expected_message`.
+/// `plant` runs at the start of each seed, on that seed's thread.
 fn assert_bug_is_caught(expected_message: &str, plant: impl Fn(&mut ClusterParameters) + Sync) {
-    let report = sweep_seeds(0..SEED_COUNT, 2, 1, |seed| {
-        let result = panic::catch_unwind(AssertUnwindSafe(|| run_modified_seed(seed, &plant)));
+    assert_seed_fails(expected_message, SEED_COUNT, |seed| run_modified_seed(seed, &plant));
+}
+
+fn assert_wallet_bug_is_caught(expected_message: &str, bug: rule_bugs::PlantedBug) {
+    assert_seed_fails(expected_message, WALLET_SEED_COUNT, |seed| {
+        rule_bugs::plant_bug(bug);
+        run_wallet_seed(seed)
+    });
+}
+
+/// A panic counts only if its message contains `expected_message`.
+fn assert_seed_fails(
+    expected_message: &str,
+    seed_count: u64,
+    run: impl Fn(u64) -> RunReport + Sync,
+) {
+    let report = sweep_seeds(0..seed_count, 2, 1, |seed| {
+        let result = panic::catch_unwind(AssertUnwindSafe(|| run(seed)));
         result.unwrap_or_else(|payload| match payload.downcast_ref::<String>() {
             Some(message) if message.contains(expected_message) => panic::resume_unwind(payload),
             _ => RunReport::default(),
@@ -22,7 +40,7 @@ fn assert_bug_is_caught(expected_message: &str, plant: impl Fn(&mut ClusterParam
     });
     assert!(
         !report.failures.is_empty(),
-        "none of {SEED_COUNT} seeds failed with {expected_message:?}"
+        "none of {seed_count} seeds failed with {expected_message:?}"
     );
     println!("seed {} failed with {expected_message:?}", report.failures[0].seed);
 }
@@ -200,4 +218,107 @@ fn missed_reset_of_period_usage_is_an_unjustified_refusal() {
     {
         assert_bug_is_caught("P6 UnjustifiedRefusal", |_| rule_bugs::plant_bug(bug));
     }
+}
+
+#[test]
+fn floor_or_ceiling_that_ignores_held_funds_is_a_broken_limit() {
+    assert_wallet_bug_is_caught("P2 LimitBroken", rule_bugs::PlantedBug::FloorIgnoresHeld);
+    assert_wallet_bug_is_caught("P2 LimitBroken", rule_bugs::PlantedBug::CeilingIgnoresHeld);
+}
+
+#[test]
+fn sweep_that_counts_held_funds_as_kept_is_a_broken_limit() {
+    assert_wallet_bug_is_caught("P2 LimitBroken", rule_bugs::PlantedBug::SweepKeepIncludesHeld);
+}
+
+#[test]
+fn early_reset_of_a_count_is_a_broken_limit() {
+    assert_wallet_bug_is_caught("P2 LimitBroken", rule_bugs::PlantedBug::BlockResetsCount);
+}
+
+#[test]
+fn missed_reset_of_a_count_is_an_unjustified_refusal() {
+    assert_wallet_bug_is_caught(
+        "PeriodCountExceeded, account",
+        rule_bugs::PlantedBug::MidnightKeepsCount,
+    );
+}
+
+#[test]
+fn void_that_a_freeze_refuses_is_an_unjustified_refusal() {
+    assert_wallet_bug_is_caught("P6 UnjustifiedRefusal", rule_bugs::PlantedBug::FreezeRefusesVoid);
+}
+
+#[test]
+fn capture_of_frozen_funds_fails_the_check_of_balance_updates() {
+    assert_wallet_bug_is_caught("break the limits of", rule_bugs::PlantedBug::CaptureIgnoresFreeze);
+}
+
+#[test]
+fn capture_that_ignores_period_limits_is_a_broken_limit() {
+    assert_wallet_bug_is_caught(
+        "P2 LimitBroken",
+        rule_bugs::PlantedBug::CaptureIgnoresPeriodLimits,
+    );
+}
+
+#[test]
+fn refund_that_uses_period_limits_is_an_unjustified_refusal() {
+    assert_wallet_bug_is_caught(
+        "P6 UnjustifiedRefusal",
+        rule_bugs::PlantedBug::RefundUsesPeriodLimits,
+    );
+}
+
+#[test]
+fn early_expiry_is_reported() {
+    assert_wallet_bug_is_caught("P2 EarlyExpiry", rule_bugs::PlantedBug::HoldExpiresEarly);
+}
+
+#[test]
+fn capture_after_the_expiry_is_reported() {
+    assert_wallet_bug_is_caught("P2 LateCapture", rule_bugs::PlantedBug::HoldExpiresLate);
+}
+
+#[test]
+fn missed_expiry_on_an_idle_ledger_is_reported() {
+    assert_wallet_bug_is_caught("P6 LateExpiry", rule_bugs::PlantedBug::IdleShardExpiresNothing);
+}
+
+#[test]
+fn settlement_without_the_code_of_its_hold_is_reported() {
+    assert_wallet_bug_is_caught("P2 WrongSettlement", rule_bugs::PlantedBug::HoldLosesCode);
+}
+
+#[test]
+fn hold_above_the_limit_of_its_shard_is_reported() {
+    assert_wallet_bug_is_caught("as open hold", rule_bugs::PlantedBug::HoldLimitIsOneHigher);
+}
+
+#[test]
+fn release_that_restores_the_wrong_usage_is_a_wrong_read() {
+    assert_wallet_bug_is_caught(
+        "WrongRead: account",
+        rule_bugs::PlantedBug::ReleaseRestoresAnyPeriod,
+    );
+    assert_wallet_bug_is_caught(
+        "WrongRead: account",
+        rule_bugs::PlantedBug::ReleaseRestoresNothing,
+    );
+}
+
+#[test]
+fn restore_that_omits_captures_of_open_holds_is_reported() {
+    assert_wallet_bug_is_caught(
+        "the history breaks a promise",
+        rule_bugs::PlantedBug::RestoreKeepsRemainder,
+    );
+}
+
+#[test]
+fn parent_state_without_the_id_window_is_an_exceeded_parent() {
+    assert_seed_fails("P2 ParentExceeded", WALLET_SEED_COUNT, |seed| {
+        plant_bug(PlantedBug::ParentStateOmitsIdWindow);
+        run_wallet_seed(seed)
+    });
 }

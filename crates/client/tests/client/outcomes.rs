@@ -6,7 +6,7 @@ use mergeledger_client::{ClientError, ClientOptions, Consistency, Rejection, Sub
 use mergeledger_protocol::client::{OperationResult, Response, ResponseFrame};
 use mergeledger_types::{
     AccountId, AssetId, BlockNumber, Body, InvalidOperation, Leg, MAX_AMOUNT, NodeId, Operation,
-    OperationTable, Outcome, PaymentId, RefusalReason, Role, SupplyChange,
+    OperationTable, Outcome, PaymentId, Refusal, RefusalReason, Role, SupplyChange,
 };
 
 use crate::fake_cluster::Fault;
@@ -284,5 +284,37 @@ fn only_the_default_timeout_scales_with_the_block_interval() {
         assert_eq!(harness.submissions[&call].results, [None], "{block_interval:?}");
         harness.run_for(2_050);
         assert_eq!(harness.submissions[&call].results, [Some(SubmitResult::Unknown)]);
+    }
+}
+
+#[test]
+fn missing_parent_is_reported_only_once_its_batch_cannot_be_resent() {
+    let (block, reason) = (BlockNumber(1), RefusalReason::PaymentNotFound);
+    let refusal = Refusal { reason, account: None };
+    for is_resolved in [true, false] {
+        let mut harness = Harness::new(3);
+        let shard_count = harness.cluster.config.get_shard_count();
+        let ids = (0..).filter(|&id| shard_count.get_payment_shard(PaymentId(id)).0 == 0);
+        let ids = Vec::from_iter(ids.take(2));
+        let call =
+            harness.submit_operations(&ids.iter().map(|&id| create_transfer(id, 1)).collect());
+        harness.run_for(1);
+        let request = harness.sent_frames[0].2.requests.last().unwrap().0;
+        let exceptions =
+            vec![(0, OperationResult::Refused(refusal)), (1, OperationResult::Deferred)];
+        let mut responses = vec![(request, Response::Executed { block, exceptions })];
+        let resolution = Response::Resolved { outcomes: vec![(1, Outcome::new(block, None))] };
+        responses.extend(is_resolved.then_some((request, resolution)));
+        let frame = ResponseFrame {
+            responses,
+            submit_deadline_micros: u64::MAX,
+            ..ResponseFrame::default()
+        };
+        harness.core.handle_frame(harness.get_time(), FIRST_NODE, frame);
+        let result = harness.wait_for_results(call).remove(0);
+        match is_resolved {
+            true => assert_eq!(result.get_outcome(), Some(Outcome::Refused { block, refusal })),
+            false => assert_eq!(result, get_stored_result(&harness, ids[0], false)),
+        }
     }
 }

@@ -96,6 +96,8 @@ impl PlannedDeltas {
         kind: DemandKind,
         amounts @ [net_amount, gross_amount]: [u128; 2],
     ) {
+        #[cfg(feature = "planted-bugs")]
+        let kind = crate::planted_bugs::inject_demand_kind(kind);
         let class = DemandClass::new(Rank::new(age, Tier::FIRST), asset, side).with_kind(kind);
         let mut amount = gross_amount as u64;
         if net_amount != gross_amount || gross_amount >= WIDE_LINK_FLAG.into() {

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use mergeledger_types::{Body, BodyView, PaymentId, RecordView};
 
 use super::{HoldTable, OpenHold};
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 #[derive(Default)]
 pub struct HoldReplay {
@@ -38,6 +40,11 @@ impl HoldReplay {
         while let Some(hold) = table.find_hold(id)
             && let Some(result) = self.pending_results.remove(&(id, hold.settlement_count.into()))
         {
+            #[cfg(feature = "planted-bugs")]
+            let result = result.map(|it| match is_planted(PlantedBug::RestoreKeepsRemainder) {
+                true => OpenHold { remainder: hold.remainder, ..it },
+                false => it,
+            });
             match result {
                 Some(hold) => table.put_hold(&hold),
                 None => table.remove_hold(id),

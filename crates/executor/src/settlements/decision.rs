@@ -88,6 +88,8 @@ impl SettlementPlan {
                 Admission::Reserved if find_disposition(exclusions, position).is_some() => {}
                 Admission::Reserved => {
                     let hold = OpenHold::from_hold(item.row.id, hold, self.timestamp_micros);
+                    #[cfg(feature = "planted-bugs")]
+                    let hold = crate::planted_bugs::inject_placed_hold(hold);
                     self.effects.hold_changes.push(HoldChange::Placed(hold));
                     self.free_hold_count -= 1;
                 }
@@ -169,6 +171,8 @@ fn defer_operation(worklist: Worklist, position: Position) -> Disposition {
 
 fn describe_held_legs(family: &Family, legs: &Legs) -> Option<HoldSettlement> {
     let placed_at_micros = family.state.hold?.placed_at_micros;
+    #[cfg(feature = "planted-bugs")]
+    let placed_at_micros = crate::planted_bugs::inject_placement_time(placed_at_micros);
     let captured = if legs[0].is_release() { 0 } else { legs[0].amount };
     let released = legs.last().filter(|leg| leg.is_release()).map_or(0, |leg| leg.amount);
     Some(HoldSettlement { captured, released, placed_at_micros })

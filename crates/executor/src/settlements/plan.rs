@@ -8,6 +8,8 @@ use super::family::{Admission, Family, Reservations, is_release};
 use super::{FindParentState, SettlementEffects};
 use crate::combiner::PlannedDeltas;
 use crate::holds::{HoldChange, HoldTable, OpenHold};
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::worklist::{Disposition, Position, Worklist};
 
 /// The expiries of one block, over all shards.
@@ -72,6 +74,9 @@ impl SettlementPlan {
         let PlanInput { worklist, holds, timestamp_micros, .. } = input;
         let free_hold_count =
             (input.max_open_hold_count as usize).saturating_sub(holds.get_hold_count());
+        #[cfg(feature = "planted-bugs")]
+        let free_hold_count =
+            free_hold_count + usize::from(is_planted(PlantedBug::HoldLimitIsOneHigher));
         let mut plan = Self { timestamp_micros, free_hold_count, ..Self::default() };
         let (mut deltas, mut settlements) = (PlannedDeltas::default(), Vec::new());
         for &position in positions {
@@ -97,6 +102,10 @@ impl SettlementPlan {
         let max_expiry_count =
             (MAX_BLOCK_EXPIRY_COUNT / input.shard_count.to_usize()).max(MIN_SHARD_EXPIRY_LIMIT);
         let due_holds = holds.iter_due_holds(timestamp_micros).take(max_expiry_count);
+        #[cfg(feature = "planted-bugs")]
+        let due_holds = due_holds.filter(|_| {
+            worklist.get_length() > 0 || !is_planted(PlantedBug::IdleShardExpiresNothing)
+        });
         // An expiry is not in the worklist, and no grant can exclude it.
         for (position, hold) in (worklist.get_length()..).zip(due_holds) {
             plan.expiries.push((hold, deltas.add_expiry(position, &hold)));

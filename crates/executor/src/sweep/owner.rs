@@ -11,6 +11,8 @@ use super::message::{DemandRecord, GrantRecord, SweepDemand, SweepGrant};
 use crate::delta::{Limit, Side};
 use crate::inbox::Inbox;
 use crate::owner::Owner;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::priority::ShardSequence;
 use crate::table::AccountTable;
 
@@ -104,6 +106,9 @@ fn compute_unused_allowance(
     let allowance = cap.min(headroom - [swept_credits, swept_debits][side as usize]);
     let net_debits = used_amounts.compute_limit_amounts(Side::Debit)[Limit::Headroom as usize];
     let available = i128::from(account.get_available()) - net_debits;
+    #[cfg(feature = "planted-bugs")]
+    let available = available
+        + i128::from(account.held) * i128::from(is_planted(PlantedBug::SweepKeepIncludesHeld));
     let error = |_| DecodeError::Malformed("the block's payments exceed an allowance");
     Ok(SweepGrant {
         amount: 0,

@@ -8,6 +8,8 @@ use mergeledger_types::{
 
 use super::Shard;
 use crate::ingest::LookupScope;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 impl Shard {
     /// Returns any of `ids` that are open holds at `block` or later.
@@ -39,6 +41,8 @@ impl Shard {
     ) -> Result<Vec<StoredOperation>, StorageError> {
         let parents = ledger.list_settlements(operations).map(|settlement| settlement.parent);
         let ids = list_parent_lookup_ids(parents.filter(|&id| ledger.find_open_hold(id).is_none()));
+        #[cfg(feature = "planted-bugs")]
+        let ids = if is_planted(PlantedBug::ParentStateOmitsIdWindow) { Vec::new() } else { ids };
         if ids.is_empty() {
             return Ok(Vec::new());
         }
