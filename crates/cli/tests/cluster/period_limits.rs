@@ -67,7 +67,9 @@ fn daily_cap_is_exact_through_a_race_a_restart_a_midnight_and_restores() {
     assert_daily_cap_is_used(&cluster, "970000");
     create_backup(&cluster);
 
-    cluster.run_json(&format!("account update 1 --utc-offset-seconds {}", compute_offset(10)));
+    // An earlier offset would end the usage's date a day later.
+    let later_offset = offset + (compute_offset(10) - offset).rem_euclid(86_400);
+    cluster.run_json(&format!("account update 1 --utc-offset-seconds {later_offset}"));
     assert_eq!(cluster.run_json("account get 1")["debited_this_day"], "30000");
     wait_until("midnight", || cluster.run_json("account get 1")["debited_this_day"] == "0");
     assert_eq!(submit_debits(&cluster, 50_000), expected_counts);
@@ -227,17 +229,56 @@ fn imports_set_period_caps_and_refuse_in_file_order() {
 
 /// independent-3
 #[test]
-#[should_panic(expected = "the refund has changed the period usage")]
-fn known_bug_refund_uses_period_caps() {
+fn refund_neither_uses_nor_restores_period_limits() {
     let cluster = TestCluster::start(SMALL_CLUSTER);
     cluster.import_accounts([(1, 100), (2, 0)]);
     let offset = compute_offset(HALF_DAY_SECONDS);
     let caps = "--debit-cap-per-day 100 --credit-cap-per-day 30";
     cluster.run_json(&format!("account update 1 {caps} --utc-offset-seconds {offset}"));
+    cluster.run_json("account update 2 --debit-count-per-day 0 --debit-cap-per-month 0");
     cluster.run_json("pay --id order --from 1 --to 2 --amount 100");
-    cluster.run_json("payment refund order --key first --amount 20");
-    let account = cluster.run_json("account get 1");
-    let usage = [&account["debited_this_day"], &account["credited_this_day"]];
-    assert_eq!(usage, ["100", "0"], "the refund has changed the period usage");
-    cluster.run_json("payment refund order --key remainder");
+    for arguments in ["--key first --amount 20", "--key remainder"] {
+        cluster.run_json(&format!("payment refund order {arguments}"));
+        let account = cluster.run_json("account get 1");
+        let usage = [&account["debited_this_day"], &account["credited_this_day"]];
+        assert_eq!(usage, ["100", "0"], "the refund has changed the period usage");
+    }
+    assert_eq!(cluster.export_balances(), [(1, 100), (2, 0)].into());
+}
+
+#[test]
+fn release_after_a_restore_restores_only_the_amount_of_a_counted_hold() {
+    let cluster = TestCluster::start("--shards 12 --archive archive");
+    cluster.import_accounts([(1, 1000), (2, 0)]);
+    let place_hold = |id: &str, amount: u64| {
+        cluster.run_json(&format!(
+            "hold --id {id} --from 1 --amount {amount} --expires-in-seconds 3600"
+        ))
+    };
+    place_hold("uncounted", 500);
+    let (limits, offset) =
+        ("--debit-cap-per-day 300 --debit-count-per-day 9", compute_offset(HALF_DAY_SECONDS));
+    cluster.run_json(&format!("account update 1 {limits} --utc-offset-seconds {offset}"));
+    place_hold("captured", 200);
+    place_hold("voided", 100);
+    cluster
+        .run_json("payment capture captured --key capture --to 2 --amount 150 --release-remainder");
+    create_backup(&cluster);
+    cluster.run_json("local stop --directory .");
+
+    let restored = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER).0;
+    let assert_account = |held: &str, available: &str, debited: &str| {
+        let account = restored.run_json("account get 1");
+        let names = ["balance", "held", "available", "debited_this_day", "debit_count_this_day"];
+        assert_eq!(
+            json!(names.map(|name| &account[name])),
+            json!(["850", held, available, debited, 2])
+        );
+        assert_eq!(restored.run_json("audit")["assets"][0]["held_sum"], held);
+    };
+    assert_account("600", "250", "250");
+    restored.run_json("payment void uncounted --key void");
+    assert_account("100", "750", "250");
+    restored.run_json("payment void voided --key void");
+    assert_account("0", "850", "150");
 }
