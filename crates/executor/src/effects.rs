@@ -9,7 +9,7 @@
 //! | new limits, by ascending account index | postcard |
 //! | balance changes, by ascending account index | their count; columns of index and difference |
 //! | checksum of the changed accounts' IDs, new balances, held amounts and period usage | 8 bytes |
-//! | changes of held amounts and period usage, if any | see [`crate::period_changes`] |
+//! | changes of held amounts and period usage, if any | see [`crate::counter_changes`] |
 //! | digest: XXH3-128 of all the above | 16 bytes |
 //!
 //! Differences are shorter than balances. The checksum still makes the digest depend on balances,
@@ -25,9 +25,9 @@ use mergeledger_types::{AssetId, BlockNumber, Limits, Posting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::counter_changes::{CounterChange, CounterColumns, encode_counter_changes};
 use crate::hash::mix_words;
 use crate::index_column::{IndexColumn, encode_indices};
-use crate::period_changes::{PeriodChange, PeriodColumns, encode_period_changes};
 use crate::settlements::SettlementEffects;
 use crate::table::{
     AccountIndex, AccountTable, FoundAccount, Record, decode_signed, encode_signed,
@@ -198,8 +198,8 @@ pub struct AppliedEffects {
     pub new_limits: Vec<(AccountIndex, Limits)>,
     /// The part of `bytes` that [`BalanceColumns`] decodes.
     pub balance_columns: Bytes,
-    /// The part of `bytes` that [`PeriodColumns`] decodes.
-    pub period_columns: Bytes,
+    /// The part of `bytes` that [`CounterColumns`] decodes.
+    pub counter_columns: Bytes,
     pub bytes: Bytes,
     pub digest: u128,
 }
@@ -218,20 +218,20 @@ pub struct AccountChanges {
     pub created_accounts: Vec<u8>,
     /// Sorted by account index, like `changes`. They are not in the table yet.
     pub new_limits: Vec<(AccountIndex, Limits)>,
-    /// The table has these and `period_changes` already.
+    /// The table has these and `counter_changes` already.
     pub changes: Vec<BalanceChange>,
-    pub period_changes: Vec<PeriodChange>,
+    pub counter_changes: Vec<CounterChange>,
     pub checksum: u64,
 }
 
 pub fn encode_effects(
     link: ChainLink,
     decisions: Decisions,
-    AccountChanges { created_accounts, new_limits, changes, period_changes, checksum }: AccountChanges,
+    AccountChanges { created_accounts, new_limits, changes, counter_changes, checksum }: AccountChanges,
 ) -> AppliedEffects {
     let mut output = Vec::with_capacity(
         128 + decisions.dispositions.len() * 12
-            + (changes.len() + period_changes.len()) * 8
+            + (changes.len() + counter_changes.len()) * 8
             + created_accounts.len(),
     );
     encode_into(
@@ -247,9 +247,9 @@ pub fn encode_effects(
     encode_indices(changes.iter().map(|change| change.account_index), &mut output);
     encode_column(changes.iter().map(|change| encode_signed(change.difference)), &mut output);
     output.extend(checksum.to_le_bytes());
-    let period_offset = output.len();
-    encode_period_changes(&period_changes, &mut output);
-    let period_range = period_offset..output.len();
+    let counter_offset = output.len();
+    encode_counter_changes(&counter_changes, &mut output);
+    let counter_range = counter_offset..output.len();
     let digest = xxh3_128(&output);
     output.extend(digest.to_le_bytes());
     let bytes = Bytes::from(output);
@@ -257,7 +257,7 @@ pub fn encode_effects(
         decisions,
         new_limits,
         balance_columns: bytes.slice(columns_offset..),
-        period_columns: bytes.slice(period_range),
+        counter_columns: bytes.slice(counter_range),
         bytes,
         digest,
     }
@@ -303,7 +303,7 @@ impl<'a> ReceivedEffects<'a> {
         let differences = Differences::decode(input, table)?;
         validate_indices(new_limits.iter().map(|entry| entry.0), table)?;
         let checksum = apply_balance_changes(table, &differences.balances)
-            .wrapping_add(table.apply_period_changes(&differences.periods));
+            .wrapping_add(table.apply_counter_changes(&differences.counters));
         if checksum != differences.checksum {
             differences.revert_changes(table);
             return Err(DecodeError::Malformed(
@@ -311,41 +311,43 @@ impl<'a> ReceivedEffects<'a> {
             ));
         }
         let Self { decisions, bytes, digest, .. } = self;
-        let period_columns = bytes.slice_ref(differences.period_columns);
+        let counter_columns = bytes.slice_ref(differences.counter_columns);
         Ok(AppliedEffects {
             decisions,
             new_limits,
             balance_columns,
-            period_columns,
+            counter_columns,
             bytes: bytes.clone(),
             digest,
         })
     }
 }
 
-/// The changes of balances and of period usage in a block's effects.
+/// The changes of balances and of counters in a block's effects.
 pub struct Differences<'a> {
     balances: Vec<BalanceChange>,
     checksum: u64,
-    periods: Vec<PeriodChange>,
-    period_columns: &'a [u8],
+    counters: Vec<CounterChange>,
+    counter_columns: &'a [u8],
 }
 
 impl<'a> Differences<'a> {
     /// `input` runs from the balance changes to the digest.
     pub fn decode(mut input: &'a [u8], table: &AccountTable) -> Result<Self, DecodeError> {
         let balances = Vec::from_iter(BalanceColumns::decode(&mut input)?.iter_changes_from(0));
-        let (&checksum, period_columns) =
+        let (&checksum, counter_columns) =
             input.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        let periods = Vec::from_iter(PeriodColumns::decode(period_columns)?.iter_changes_from(0));
+        let counters =
+            Vec::from_iter(CounterColumns::decode(counter_columns)?.iter_changes_from(0));
         validate_indices(balances.iter().map(|change| change.account_index), table)?;
-        validate_indices(periods.iter().map(|change| change.account_index), table)?;
-        Ok(Self { balances, checksum: u64::from_le_bytes(checksum), periods, period_columns })
+        validate_indices(counters.iter().map(|change| change.account_index), table)?;
+        Ok(Self { balances, checksum: u64::from_le_bytes(checksum), counters, counter_columns })
     }
 
     pub fn revert_changes(&self, table: &mut AccountTable) {
         revert_balance_changes(table, &self.balances);
-        table.apply_period_changes(&Vec::from_iter(self.periods.iter().map(|it| it.to_inverse())));
+        table
+            .apply_counter_changes(&Vec::from_iter(self.counters.iter().map(|it| it.to_inverse())));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use mergeledger_types::{Account, PeriodLimits};
 
-use crate::period_changes::Counters;
+use crate::counter_changes::Counters;
 
 const SLOTS_PER_USE: usize = 2;
 

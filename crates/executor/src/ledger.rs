@@ -283,7 +283,7 @@ impl ShardLedger {
             decisions,
             new_limits,
             balance_columns,
-            period_columns,
+            counter_columns,
             bytes,
             digest,
         } = effects;
@@ -314,7 +314,7 @@ impl ShardLedger {
                 state.table.get_account_count(),
             ),
             balance_columns,
-            period_columns,
+            counter_columns,
             supply_changes: decisions.supply_changes,
             hold_changes: decisions.settlements.hold_changes,
             effects_bytes: bytes.len(),

@@ -16,6 +16,7 @@
 //! input, so they are byte-identical on all replicas of a shard.
 
 mod combiner;
+mod counter_changes;
 mod deduplication;
 mod delta;
 mod demand;
@@ -36,7 +37,6 @@ mod message;
 mod options;
 mod outcomes;
 mod owner;
-mod period_changes;
 mod period_recount;
 mod pipeline;
 #[cfg(feature = "planted-bugs")]

@@ -11,13 +11,13 @@ use mergeledger_types::{
 };
 
 use crate::BlockStatistics;
+use crate::counter_changes::{CounterChange, Counters};
 use crate::delta::{Allowance, DemandKind, Limit, Side, compute_headroom};
 use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
 use crate::effects::{AccountChanges, BalanceChange, apply_difference};
 use crate::inbox::Inbox;
 use crate::invariants::{compute_checked_account, compute_checked_difference};
 use crate::message::{EntryOffsets, GrantRecord};
-use crate::period_changes::{Counters, PeriodChange};
 use crate::priority::{ShardOrder, ShardSequence};
 use crate::release::Release;
 use crate::release::held_changes::HeldChange;
@@ -388,7 +388,7 @@ impl Owner {
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
         let mut changes = vec![BalanceChange::default(); usages.len()];
         let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
-        let (mut change_count, mut max_entry_count, mut period_changes) =
+        let (mut change_count, mut max_entry_count, mut counter_changes) =
             (0, 0, Vec::with_capacity(if table.may_have_periods() { usages.len() } else { 0 }));
         let mut usage_index = 0;
         let collect_change = |usage: &Usage, account: FoundAccount| {
@@ -407,7 +407,7 @@ impl Owner {
                     &account,
                     &staged_limits,
                     &used_amounts,
-                    &mut period_changes,
+                    &mut counter_changes,
                 )
             } else {
                 compute_checked_difference(account.record, amounts)
@@ -424,11 +424,11 @@ impl Owner {
         changes.truncate(change_count);
         sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
         changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
-        sort_by_radix(&mut period_changes, table.get_account_count(), |it| it.account_index);
-        let checksum = balance_checksum.wrapping_add(table.apply_period_changes(&period_changes));
+        sort_by_radix(&mut counter_changes, table.get_account_count(), |it| it.account_index);
+        let checksum = balance_checksum.wrapping_add(table.apply_counter_changes(&counter_changes));
         let new_limits = staged_limits.into_updates();
         (
-            AccountChanges { created_accounts, new_limits, changes, period_changes, checksum },
+            AccountChanges { created_accounts, new_limits, changes, counter_changes, checksum },
             BlockStatistics { max_account_entry_count: max_entry_count.into(), hottest_accounts },
         )
     }
@@ -489,13 +489,13 @@ fn extend_usage(
     if *used_count > max_count { 0 } else { allowance }
 }
 
-/// Returns the change of the balance, and adds that of the counters to `period_changes`.
+/// Returns the change of the balance, and adds that of the counters to `counter_changes`.
 #[inline(never)]
 fn compute_extended_difference(
     found: &FoundAccount,
     staged_limits: &StagedLimits,
     used_amounts: &UsedAmounts,
-    period_changes: &mut Vec<PeriodChange>,
+    counter_changes: &mut Vec<CounterChange>,
 ) -> i64 {
     staged_limits.visit_account(
         found,
@@ -505,7 +505,7 @@ fn compute_extended_difference(
             let (old, new) =
                 (Counters { held: account.held, period_usage }, Counters::from(&new_account));
             if new != old {
-                period_changes.push(PeriodChange::new(found.index, &old, &new));
+                counter_changes.push(CounterChange::new(found.index, &old, &new));
             }
             new_account.balance.wrapping_sub(account.balance)
         },

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use mergeledger_types::{AccountId, BlockNumber, PeriodLimits, PeriodUsage, RecordView};
 
-use crate::period_changes::{Counters, PeriodChange};
+use crate::counter_changes::{CounterChange, Counters};
 use crate::release::held_changes::{HeldChange, HoldSettlement};
 use crate::table::{AccountIndex, AccountTable};
 
@@ -178,7 +178,7 @@ impl PeriodRecount {
 
 fn set_usage(table: &mut AccountTable, index: AccountIndex, period_usage: PeriodUsage) {
     let old = Counters::from(&table.get_account(index));
-    table.apply_period_changes(&[PeriodChange::new(
+    table.apply_counter_changes(&[CounterChange::new(
         index,
         &old,
         &Counters { period_usage, ..old },

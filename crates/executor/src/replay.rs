@@ -17,10 +17,10 @@ use mergeledger_types::{
     PaymentId, ShardCount, ShardId,
 };
 
+use crate::counter_changes::{CounterChange, Counters};
 use crate::effects::Supply;
 use crate::hash::HashSeed;
 use crate::holds::HoldReplay;
-use crate::period_changes::{Counters, PeriodChange};
 use crate::period_recount::{
     BlockTime, PeriodRecount, Transition, collect_usage_entries, have_equal_counters,
 };
@@ -413,7 +413,7 @@ impl Target {
             let missing = ReplayError::Inconsistent(account, "has holds, but is never created");
             let index = self.state.table.find_index(account).ok_or(missing)?;
             let zero = Counters::default();
-            self.state.table.apply_period_changes(&[PeriodChange::new(
+            self.state.table.apply_counter_changes(&[CounterChange::new(
                 index,
                 &zero,
                 &Counters { held, ..zero },

@@ -9,10 +9,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use mergeledger_types::{Account, AccountId, AssetId, AssetTotals, Limits, ShardSummary};
 
+use crate::counter_changes::{CounterColumns, Counters};
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::hash_account;
 use crate::holds::{HoldChange, HoldTable};
-use crate::period_changes::{Counters, PeriodColumns};
 use crate::table::{AccountIndex, AccountTable};
 
 const SUMMARY_PAGE_SIZE: usize = 4096;
@@ -33,7 +33,7 @@ pub struct BeforeImage {
     /// Sorted by account index.
     pub previous_limits: Vec<(AccountIndex, Limits)>,
     pub balance_columns: Bytes,
-    pub period_columns: Bytes,
+    pub counter_columns: Bytes,
     pub supply_changes: SupplyByAsset,
     pub hold_changes: Vec<HoldChange>,
     /// The length of the effects, which the columns keep allocated.
@@ -48,18 +48,18 @@ impl BeforeImage {
             + self.effects_bytes
     }
 
-    fn decode_columns(&self) -> (BalanceColumns<'_>, PeriodColumns<'_>) {
+    fn decode_columns(&self) -> (BalanceColumns<'_>, CounterColumns<'_>) {
         (
             BalanceColumns::decode(&mut &self.balance_columns[..])
                 .expect("applied effects are valid"),
-            PeriodColumns::decode(&self.period_columns).expect("applied effects are valid"),
+            CounterColumns::decode(&self.counter_columns).expect("applied effects are valid"),
         )
     }
 
     /// Undoes the block in `accounts`, which are consecutive from `first_index`.
     fn undo_block(
         &self,
-        (balance_columns, period_columns): &(BalanceColumns, PeriodColumns),
+        (balance_columns, counter_columns): &(BalanceColumns, CounterColumns),
         first_index: AccountIndex,
         accounts: &mut [Account],
     ) {
@@ -70,7 +70,7 @@ impl BeforeImage {
             };
             account.balance = account.balance.wrapping_sub(change.difference);
         }
-        for change in period_columns.iter_changes_from(first_index) {
+        for change in counter_columns.iter_changes_from(first_index) {
             let position = (change.account_index - first_index) as usize;
             let Some(account) = accounts.get_mut(position) else { break };
             Counters { held: account.held, period_usage: account.period_usage } =

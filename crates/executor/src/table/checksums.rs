@@ -8,8 +8,8 @@ use std::ops::Range;
 use mergeledger_types::{Account, AccountId, PeriodUsage};
 
 use super::{AccountIndex, AccountTable};
+use crate::counter_changes::Counters;
 use crate::hash::{hash_account, hash_counters, mix_words};
-use crate::period_changes::Counters;
 
 /// The verification of one account reads this many records.
 const GROUP_ACCOUNT_COUNT: usize = 8;
@@ -114,8 +114,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::counter_changes::CounterChange;
     use crate::effects::{BalanceChange, apply_balance_changes, revert_balance_changes};
-    use crate::period_changes::PeriodChange;
     use crate::state::LedgerState;
     use crate::table::Record;
     use crate::{HashSeed, ShardLedger};
@@ -176,7 +176,7 @@ mod tests {
         table.verify_accounts(0..1);
         let corrupt_usage = PeriodUsage::new(0, [0, 0, 4, 0]);
         table.periods.set_usage(0, &corrupt_usage);
-        table.apply_period_changes(&[PeriodChange::new(
+        table.apply_counter_changes(&[CounterChange::new(
             0,
             &Counters { held: 0, period_usage: corrupt_usage },
             &Counters { held: 0, period_usage: PeriodUsage::new(1, [1, 0, 5, 0]) },
@@ -229,7 +229,7 @@ mod tests {
                         period_usage.debit_start_overrides_micros = [amounts[1], amounts[3]];
                         let counters = Counters { held: limits.debit_cap_per_block.unwrap_or(0), period_usage };
                         let expected = Account { held: counters.held, period_usage, ..table.get_account(index) };
-                        table.apply_period_changes(&[PeriodChange::new(index, &(&table.get_account(index)).into(), &counters)]);
+                        table.apply_counter_changes(&[CounterChange::new(index, &(&table.get_account(index)).into(), &counters)]);
                         prop_assert_eq!(table.get_account(index), expected);
                     }
                     _ => {

@@ -23,8 +23,8 @@ use self::index::HashIndex;
 use self::periods::PeriodTable;
 use self::record::{HAS_HELD, HAS_PERIODS};
 pub use self::record::{MAX_USAGE_COUNT, Record};
+use crate::counter_changes::CounterChange;
 use crate::hash::HashSeed;
-use crate::period_changes::PeriodChange;
 
 /// An account's position in its shard's creation order.
 pub type AccountIndex = u32;
@@ -223,7 +223,7 @@ impl AccountTable {
     }
 
     /// Returns a checksum of the new counters, which does not depend on the order of `changes`.
-    pub fn apply_period_changes(&mut self, changes: &[PeriodChange]) -> u64 {
+    pub fn apply_counter_changes(&mut self, changes: &[CounterChange]) -> u64 {
         let mut checksum = 0u64;
         for (position, change) in changes.iter().enumerate() {
             if let Some(later_change) = changes.get(position + PREFETCH_DISTANCE) {

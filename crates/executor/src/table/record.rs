@@ -5,7 +5,7 @@ use mergeledger_types::{Account, AccountId, AssetId, Limits, PeriodLimits, Perio
 
 use super::details::DetailTable;
 use super::periods::PeriodTable;
-use crate::period_changes::Counters;
+use crate::counter_changes::Counters;
 
 // The flags other than `HAS_HELD` are part of the disk format.
 pub const DEBITS_FROZEN: u32 = 1;

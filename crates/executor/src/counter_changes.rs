@@ -63,12 +63,12 @@ impl Counters {
 
 /// The differences wrap.
 #[derive(Clone, Copy)]
-pub struct PeriodChange {
+pub struct CounterChange {
     pub account_index: AccountIndex,
     differences: [u64; COUNTER_COUNT],
 }
 
-impl PeriodChange {
+impl CounterChange {
     #[inline(always)]
     pub fn new(account_index: AccountIndex, old: &Counters, new: &Counters) -> Self {
         let (old, new) = (old.to_words(), new.to_words());
@@ -92,7 +92,7 @@ impl PeriodChange {
 }
 
 /// `changes` are sorted by account index.
-pub fn encode_period_changes(changes: &[PeriodChange], output: &mut Vec<u8>) {
+pub fn encode_counter_changes(changes: &[CounterChange], output: &mut Vec<u8>) {
     if changes.is_empty() {
         return;
     }
@@ -105,12 +105,12 @@ pub fn encode_period_changes(changes: &[PeriodChange], output: &mut Vec<u8>) {
 
 /// A view of the section.
 #[derive(Default)]
-pub struct PeriodColumns<'a> {
+pub struct CounterColumns<'a> {
     account_indices: IndexColumn<'a>,
     differences: [Column<'a>; COUNTER_COUNT],
 }
 
-impl<'a> PeriodColumns<'a> {
+impl<'a> CounterColumns<'a> {
     /// `input` is the whole section.
     pub fn decode(mut input: &'a [u8]) -> Result<Self, DecodeError> {
         let mut columns = Self::default();
@@ -131,11 +131,11 @@ impl<'a> PeriodColumns<'a> {
     pub fn iter_changes_from(
         &self,
         first_index: AccountIndex,
-    ) -> impl Iterator<Item = PeriodChange> {
+    ) -> impl Iterator<Item = CounterChange> {
         self.account_indices.find_rows_from(first_index).map(|row| {
             let get_difference =
                 |column: &Column| decode_signed(column.get_value(row)).cast_unsigned();
-            PeriodChange {
+            CounterChange {
                 account_index: self.account_indices.get_index(row),
                 differences: self.differences.each_ref().map(get_difference),
             }
