@@ -14,6 +14,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [holds](holds.md) | How do settlements share a remainder, and how does an idle ledger release expired holds? |
 | | [one-record](one-record.md) | How does history state what happened, and keep the bytes of old records? |
 | | [period-limits](period-limits.md) | How do daily and monthly caps merge, reset and survive a restore? |
+| | [held-amounts](held-amounts.md) | How do held funds, refunds and daily counts merge at an account's owner? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
 | | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |
@@ -214,6 +215,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
 [independent-2](bug-independent-2-foreign-history-pays-twice.md),
+[independent-3](bug-independent-3-refunds-use-period-caps.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
@@ -411,7 +413,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Not reached
 
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
-[independent-3](bug-independent-3-refunds-use-period-caps.md),
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
