@@ -34,6 +34,14 @@ Settlements that each want the whole remainder, differ, and are all refused stil
 
 The limit on open holds is one more such budget.
 
+## What failed
+
+A second request with the same key first got `id_conflict` at once, as for a payment. The simulator showed that as a wrong answer: the first request could leave the key
+unused, and a resent copy of the second then committed. Now the block skips the second, unless the first gets a record.
+
+For the same reason one ID can be deferred twice, with different requests. A sibling's decisions come in any order, so a deferred settlement takes its result only from the
+writer's own verified blocks.
+
 ## Expiry
 
 The sequencer decides from the cuts alone that a block has no rounds, so an executor cannot start an expiry by itself.
@@ -57,3 +65,17 @@ bound on its expiries. The index is a Robin Hood table of 4-byte entries that is
 | With a bound payee and a 128-bit reference | 80 |
 
 `open_hold_takes_at_most_80_bytes` checks the second row while the table grows. While it shrinks, the index can take 13 bytes per hold instead of 6.
+
+## Cost
+
+`execution_benchmark --accounts 4000000 --shards 60 --threads 4 --payments 4000 --blocks 20`, one run each, in CPU time on a busy 32-core machine:
+
+| `--workload` | Median per operation | Effects per operation | Rounds |
+| --- | --- | --- | --- |
+| `peak` | 154 ns | 7 bytes | 3.4 |
+| `holds`: half holds, and half their captures and voids | 1,557 ns | 70 bytes | 4 |
+
+The profile of `holds` is flat. Effects carry a closed hold whole, so that a backup can rewind a checkpoint.
+
+One table with 641,000 holds, 750 new ones per block, and lifetimes of 20 s and 15 min took 0.2 ms per block to find its due holds. Its checkpoint took 76 ms and 26 bytes per hold,
+and its load 337 ms. With postcard instead of columns, that was 79 ms and 45 bytes.

@@ -135,6 +135,8 @@ pub fn compute_repeat_result(body: BodyView, first: &StoredOperation) -> Operati
 fn compare_with_first(body: BodyView, first_body: BodyView, first: Position) -> Disposition {
     if body.is_same_request(first_body) || body == BodyView::Other(&Body::Cancel) {
         Disposition::Repeats(first)
+    } else if first_body.get_settlement().is_some() {
+        Disposition::Contests(first)
     } else {
         Disposition::IdConflict
     }

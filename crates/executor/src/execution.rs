@@ -130,7 +130,7 @@ impl StagedBlock {
             positions.for_each(|position| *position += queue_length);
             for (position, disposition) in dispositions.iter_mut() {
                 *position += queue_length;
-                if let Disposition::Repeats(first) = disposition {
+                if let Disposition::Repeats(first) | Disposition::Contests(first) = disposition {
                     *first += queue_length;
                 }
             }

@@ -101,7 +101,10 @@ pub fn derive_outcomes(
             add_expiry(&mut decided, hold);
         }
     }
-    let skipped = dispositions.iter().filter(|entry| entry.1 == Disposition::Skipped);
+    let skipped = dispositions.iter().filter(|entry| match entry.1 {
+        Disposition::Contests(first) => !is_recorded(block, first, dispositions),
+        disposition => disposition == Disposition::Skipped,
+    });
     let skipped_indices = skipped.map(|entry| entry.0 - queue_length).collect();
     BlockOutcomes {
         decided,
@@ -113,6 +116,14 @@ pub fn derive_outcomes(
 
 fn has_record(outcome: &Outcome) -> bool {
     outcome.get_refusal().is_none_or(|Refusal { reason, .. }| !reason.leaves_id_unused())
+}
+
+fn is_recorded(
+    block: BlockNumber,
+    position: Position,
+    dispositions: &[(Position, Disposition)],
+) -> bool {
+    get_outcome(block, find_disposition(dispositions, position)).is_some_and(|it| has_record(&it))
 }
 
 /// Records the refusal or the actual legs of operation `index`, before which `removed_count`
@@ -186,6 +197,8 @@ fn get_result(
         Disposition::Deferred | Disposition::Skipped => OperationResult::Deferred,
         Disposition::CommittedAmount(amount) => OperationResult::CommittedAmount(amount),
         Disposition::IdConflict => ID_CONFLICT,
+        Disposition::Contests(first) if is_recorded(block, first, dispositions) => ID_CONFLICT,
+        Disposition::Contests(_) => OperationResult::Deferred,
         Disposition::Replayed(outcome) => OperationResult::Replayed(outcome),
         Disposition::Repeats(first) => {
             match get_outcome(block, find_disposition(dispositions, first)) {

@@ -53,8 +53,11 @@ pub enum Disposition {
     Repeats(Position),
     /// The operation did not take part, and its ID stays unused.
     Skipped,
-    /// A sweep committed with this amount.
+    /// A sweep or a settlement committed with this amount.
     CommittedAmount(u64),
+    /// The settlement at another position has this ID and other content. If the block gives that one
+    /// a record, this is `IdConflict`. Otherwise the ID may stay unused, and this is `Skipped`.
+    Contests(Position),
 }
 
 /// Returns the disposition of `position` in a sorted list, or `None` if it committed.

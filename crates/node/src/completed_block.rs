@@ -67,14 +67,16 @@ impl BlockLayout {
     ) -> Vec<EntryDecisions> {
         let ids = self.ranges.iter().flat_map(StreamRange::iter_entry_ids);
         let find_index = |offset| exceptions.partition_point(|exception| exception.0 < offset);
+        let find_skipped = |offset| skipped_indices.partition_point(|&index| index < offset);
         let create_entry = |(index, id)| {
             let start: u32 = self.entry_offsets[index];
             let end = self.entry_offsets.get(index + 1).copied().unwrap_or(u32::MAX);
             let exceptions = exceptions[find_index(start)..find_index(end)].iter();
+            let skipped = &skipped_indices[find_skipped(start)..find_skipped(end)];
             EntryDecisions {
                 id,
                 exceptions: exceptions.map(|&(index, result)| (index - start, result)).collect(),
-                is_skipped: skipped_indices.binary_search(&start).is_ok(),
+                skipped_indices: skipped.iter().map(|index| index - start).collect(),
             }
         };
         ids.enumerate().filter(|(_, id)| id.stream.writer == writer).map(create_entry).collect()

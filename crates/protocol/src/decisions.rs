@@ -29,6 +29,7 @@ pub struct EntryDecisions {
     pub id: EntryId,
     /// Sorted by index in the entry. Every other operation committed in the block.
     pub exceptions: Vec<(u32, OperationResult)>,
-    /// The finished block gave the entry no outcome, because its ID check was too old.
-    pub is_skipped: bool,
+    /// The operations that the finished block did not take, sorted. The writer appends them again. They
+    /// are all if the entry's ID check was too old, and otherwise settlements whose key was contested.
+    pub skipped_indices: Vec<u32>,
 }

@@ -226,6 +226,9 @@ proptest! {
                 assert!(hold_count <= row.max_open_hold_count as usize);
             }
             for (operation, result) in operations.iter().zip(&report.results) {
+                if matches!(result, Some(OperationResult::Refused(it)) if it.reason == RefusalReason::IdConflict) {
+                    assert!(row.history.get(&operation.id).is_some_and(|it| it.outcome.get_block() <= block));
+                }
                 if let (Body::Settlement(settlement), Some(OperationResult::Refused(refusal))) = (&operation.body, result)
                     && refusal.reason.leaves_id_unused()
                     && old_parents.contains(&settlement.parent)

@@ -135,6 +135,23 @@ fn capture_behind_a_refused_one_commits_in_the_next_block_with_its_actor() {
 }
 
 #[test]
+fn contested_key_is_a_conflict_only_once_it_has_a_record() {
+    let mut row = create_row(build_hold(600, 60));
+    let operations = [601, 5, 6].map(|amount| build_capture(1, 1, Some(amount)));
+    let report = row.execute_block(&operations);
+    assert_eq!(
+        report.results,
+        [build_refusal(ExceedsPayment, None), Some(Deferred), Some(Deferred)]
+    );
+    assert_eq!(
+        Vec::from_iter(report.finished.into_iter().flat_map(|it| it.skipped_indices)),
+        [1, 2]
+    );
+    let results = row.execute_block(&operations[1..]).results;
+    assert_eq!(results, [Some(CommittedAmount(5)), build_refusal(IdConflict, None)]);
+}
+
+#[test]
 fn capture_ignores_the_payers_caps_but_not_its_freeze_and_a_void_ignores_both() {
     let mut row = create_row(build_hold(2000, 60));
     row.commit_bodies([build_update(0, |patch| {

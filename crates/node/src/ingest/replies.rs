@@ -29,8 +29,16 @@ const MAX_SKIP_COUNT: u8 = 3;
 pub(crate) struct Replies {
     /// In an entry whose block is not finished.
     appended: BTreeMap<EntryId, AppendedEntry>,
-    /// The batches and client indices that wait for each deferred ID.
-    deferred: BTreeMap<PaymentId, Vec<(ReplyAddress, u32)>>,
+    /// No list is empty.
+    deferred: BTreeMap<PaymentId, Vec<Waiter>>,
+}
+
+/// An operation that waits for the result of its deferred ID.
+struct Waiter {
+    address: ReplyAddress,
+    client_index: u32,
+    /// The block that deferred it. A settlement's ID can have an earlier result, which left it unused.
+    block: BlockNumber,
 }
 
 struct AppendedEntry {
@@ -172,7 +180,7 @@ impl Replies {
     pub fn take_all_addresses(&mut self) -> impl Iterator<Item = ReplyAddress> + use<> {
         let Self { appended, deferred } = mem::take(self);
         let parts = appended.into_values().flat_map(AppendedEntry::into_unfinished_parts);
-        let waiters = deferred.into_values().flatten().map(|(address, _)| address);
+        let waiters = deferred.into_values().flatten().map(|waiter| waiter.address);
         parts.map(|part| part.address).chain(waiters)
     }
 
@@ -205,18 +213,27 @@ impl Replies {
             if decisions.stage != DecisionStage::Finished {
                 continue;
             }
-            let entry = entry.remove();
-            if decided.is_skipped {
-                context.counters.skipped_entry_count += 1;
-                context.counters.sibling_skip_count += u64::from(is_from_sibling);
-                skipped_parts.extend(entry.into_unfinished_parts());
-                continue;
-            }
-            for (part, indices) in entry.parts.iter().zip(entry.pending_indices) {
+            let is_skipped = !decided.skipped_indices.is_empty();
+            context.counters.skipped_entry_count += u64::from(is_skipped);
+            context.counters.sibling_skip_count += u64::from(is_skipped && is_from_sibling);
+            let (entry, mut start) = (entry.remove(), 0);
+            for (part, mut indices) in entry.parts.into_iter().zip(entry.pending_indices) {
+                let is_skipped = |index: &mut u32| {
+                    decided.skipped_indices.binary_search(&(start + *index)).is_ok()
+                };
+                let skipped_indices = Vec::from_iter(indices.extract_if(.., is_skipped));
+                start += part.ids.len() as u32;
                 context.counters.deferred_count += indices.len() as u64;
                 for index in indices {
+                    let (address, client_index) = (part.address, part.get_client_index(index));
                     let waiters = self.deferred.entry(part.ids[index as usize]).or_default();
-                    waiters.push((part.address, part.get_client_index(index)));
+                    waiters.push(Waiter { address, client_index, block: decisions.block });
+                }
+                if skipped_indices.len() == part.ids.len() {
+                    skipped_parts.push(part);
+                } else if !skipped_indices.is_empty() {
+                    skipped_parts
+                        .push(part.select_operations(&part.decode_operations(), &skipped_indices));
                 }
             }
         }
@@ -235,11 +252,18 @@ impl Replies {
     ) {
         let mut outcomes_by_address = BTreeMap::<ReplyAddress, Vec<(u32, Outcome)>>::new();
         for (id, outcome) in resolved {
-            let Some(waiters) = self.deferred.remove(id) else { continue };
+            let Entry::Occupied(mut entry) = self.deferred.entry(*id) else { continue };
+            let is_answered = |waiter: &mut Waiter| waiter.block < outcome.get_block();
+            let waiters = Vec::from_iter(entry.get_mut().extract_if(.., is_answered));
+            if waiters.is_empty() {
+                continue;
+            } else if entry.get().is_empty() {
+                entry.remove();
+            }
             count_outcome(&mut context.counters, outcome.get_refusal());
             context.counters.sibling_resolved_count += u64::from(is_from_sibling);
-            for (address, index) in waiters {
-                outcomes_by_address.entry(address).or_default().push((index, *outcome));
+            for Waiter { address, client_index, .. } in waiters {
+                outcomes_by_address.entry(address).or_default().push((client_index, *outcome));
             }
         }
         for (address, outcomes) in outcomes_by_address {

@@ -111,5 +111,6 @@ fn is_consistent(earlier: &EntryDecisions, finished: &EntryDecisions) -> bool {
     };
     earlier.exceptions.iter().all(is_kept)
         && remaining.next().is_none()
-        && (finished.is_skipped || !earlier.is_skipped)
+        && (earlier.skipped_indices.is_empty()
+            || earlier.skipped_indices == finished.skipped_indices)
 }

@@ -175,7 +175,9 @@ impl Streams {
             }
         }
         decisions.entries.retain(|entry| self.replies.is_waiting_for(entry.id));
-        decisions.resolved.retain(|(id, _)| self.replies.is_deferred(*id));
+        // A settlement's ID can have several results, for different requests. So its waiters take
+        // them in order, from `answer_verified_blocks`.
+        decisions.resolved.retain(|(id, _)| self.replies.is_deferred(*id) && !id.is_settlement());
         let needs_verification = context.needs_verification(self.shard);
         if !needs_verification {
             let parts = self.replies.apply_decisions(&decisions, is_from_sibling, context);
