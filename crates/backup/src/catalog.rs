@@ -116,6 +116,7 @@ mod tests {
             inherited: Vec::new(),
             checkpoints: None,
             replay_start_block: None,
+            legacy_end_block: None,
             suspension_periods: Vec::new(),
             block_interval: Default::default(),
             last_cut_block: BlockNumber(block),

@@ -54,6 +54,9 @@ pub struct RestorePoint {
     pub checkpoints: Option<BTreeMap<ShardId, Vec<CheckpointId>>>,
     /// See [`ClusterConfig::find_replay_start_block`].
     pub replay_start_block: Option<BlockNumber>,
+    /// See [`ClusterConfig::find_legacy_end_block`]. `None` in a release before 0.5.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub legacy_end_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
     pub block_interval: Duration,
@@ -98,6 +101,7 @@ impl RestorePoint {
             inherited: Vec::new(),
             checkpoints: None,
             replay_start_block: config.find_replay_start_block(),
+            legacy_end_block: Some(config.find_legacy_end_block()),
             suspension_periods: Vec::from_iter(config.unrestorable_blocks.iter().map(|blocks| {
                 SuspensionPeriod { first_block: blocks.start, end_block: Some(blocks.end) }
             })),

@@ -170,8 +170,12 @@ pub fn plan_restore(
     let mut earlier_gaps = list_gaps(point, points);
     earlier_gaps.retain(|gap| gap.start <= restored_block);
     let unrestorable_blocks = point.list_unrestorable_blocks(restored_block)?;
-    let origin_details =
-        OriginDetails { earlier_gaps, unrestorable_blocks, supply_differences: Vec::new() };
+    let origin_details = OriginDetails {
+        earlier_gaps,
+        unrestorable_blocks,
+        legacy_end_block: point.legacy_end_block,
+        supply_differences: Vec::new(),
+    };
     let plan = extensible::encode(&plan);
 
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -53,6 +53,9 @@ pub struct OriginDetails {
     /// See [`crate::config::ClusterConfig::unrestorable_blocks`].
     #[serde(default)]
     pub unrestorable_blocks: Vec<Range<BlockNumber>>,
+    /// See [`crate::config::ClusterConfig::origin_legacy_end_block`].
+    #[serde(default)]
+    pub legacy_end_block: Option<BlockNumber>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,

@@ -62,6 +62,9 @@ pub struct ClusterConfig {
     /// The blocks at whose end `backup replay` of 0.4.0 may have had account limits suspended.
     #[serde(default)]
     pub unrestorable_blocks: Vec<Range<BlockNumber>>,
+    /// [`Self::find_legacy_end_block`] of the ledger of `origin`, unless its backup predates 0.5.0.
+    #[serde(default)]
+    pub origin_legacy_end_block: Option<BlockNumber>,
     /// The highest ID of a removed node. No such ID can be reused.
     #[serde(default)]
     pub max_removed_node: Option<NodeId>,
@@ -198,6 +201,7 @@ impl ClusterConfig {
             origin: None,
             earlier_gaps: Vec::new(),
             unrestorable_blocks: Vec::new(),
+            origin_legacy_end_block: None,
             max_removed_node: None,
             max_open_holds_per_shard: None,
             rules: vec![RulesActivation {
@@ -212,12 +216,12 @@ impl ClusterConfig {
         activation.map_or(RulesVersion::FIRST, |activation| activation.version)
     }
 
-    /// Returns a block from which on no transfer has settlements of releases 0.3.0 and 0.4.0. A
-    /// backup does not record its release, so that excludes all restored blocks.
+    /// Returns a block from which on no transfer has settlements of releases 0.3.0 and 0.4.0.
     pub fn find_legacy_end_block(&self) -> BlockNumber {
         let activation = self.rules.iter().find(|rules| rules.version >= RulesVersion::WALLET);
         let first_block = activation.map_or(BlockNumber(u64::MAX), |rules| rules.first_block);
-        first_block.max(self.origin.map_or(BlockNumber(0), |origin| origin.restored_block + 1))
+        let restored_end = self.origin.map_or(BlockNumber(0), |origin| origin.restored_block + 1);
+        first_block.max(restored_end.min(self.origin_legacy_end_block.unwrap_or(restored_end)))
     }
 
     /// Returns the earliest block after which stored outcomes determine every account. History keeps

@@ -9,12 +9,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use mergeledger_types::RefusalReason::{ExceedsPayment, HoldExpired, IdConflict};
 use mergeledger_types::{
-    AccountId, AssetId, Body, Expiry, Hold, Leg, NodeId, Operation, Outcome, PaymentId,
-    RefusalReason, Settlement, SettlementAction,
+    AccountId, AssetId, BlockNumber, Body, Expiry, Hold, Leg, NodeId, Operation, Outcome,
+    PaymentId, RefusalReason, Settlement, SettlementAction,
 };
 
 use crate::archive::delete_local_history;
-use crate::backup::{create_backup, get_archive_path, restore_cluster};
+use crate::backup::{
+    SMALL_CLUSTER, create_backup, extract_fixture, get_archive_path, restore_cluster,
+};
 use crate::harness::{TestCluster, wait_until};
 
 const PAYER: AccountId = AccountId(1);
@@ -35,6 +37,11 @@ async fn submit_operations(cluster: &TestCluster, operations: &[Operation]) -> V
     let batches = join_all(batches).await;
     let results = batches.iter().flat_map(|batch| batch.iter_results());
     results.map(|result| result.get_outcome().unwrap_or_else(|| panic!("{result:?}"))).collect()
+}
+
+#[tokio::main]
+async fn read_legacy_end_block(cluster: &TestCluster) -> BlockNumber {
+    cluster.connect_client().await.get_cached_config().find_legacy_end_block()
 }
 
 fn count_reasons(cluster: &TestCluster, operations: &[Operation]) -> ReasonCounts {
@@ -96,6 +103,7 @@ fn remainders_are_exact_through_races_a_restart_and_a_restore_into_another_shard
     create_backup(&cluster);
     let arguments = "--shards 7 --block-interval 20ms";
     let (restored, _) = restore_cluster(&get_archive_path(&cluster), arguments);
+    assert_eq!(read_legacy_end_block(&restored), BlockNumber(0));
 
     for ledger in [&cluster, &restored] {
         let expected = ReasonCounts::from([(None, 400), (Some(ExceedsPayment), 600)]);
@@ -139,4 +147,32 @@ fn archived_parents_and_settlements_bound_later_ones() {
     assert_eq!(state["settlements"].as_array().unwrap().len(), 15);
     assert_eq!(state["legs"][0]["remainder"], "0");
     assert_ledger_is_consistent(&cluster, "9960");
+}
+
+/// Each fixture has the payment `order` of 30, and its refund of 10 under the key `first`.
+#[test]
+fn settlements_of_earlier_releases_keep_their_keys_and_their_bound_after_new_ones() {
+    for version in ["0.3.0", "0.4.0"] {
+        let fixture = extract_fixture(&format!("release-{version}.tar.xz"));
+        let arguments = "--nodes 1 --shards 5 --block-interval 20ms --archive archive";
+        let (first_copy, _) = restore_cluster(&get_archive_path(&fixture), arguments);
+        first_copy.run_json("payment refund order --key second --amount 15");
+        create_backup(&first_copy);
+        let (second_copy, _) = restore_cluster(&get_archive_path(&first_copy), SMALL_CLUSTER);
+
+        for ledger in [&first_copy, &second_copy] {
+            for (key, amount) in [("first", 10), ("second", 15)] {
+                let command = format!("payment refund order --key {key} --amount");
+                assert_eq!(ledger.run_json(&format!("{command} {amount}"))["replayed"], true);
+                assert!(ledger.run_text(&format!("{command} 1"), 3).contains("id_conflict"));
+            }
+            let text = ledger.run_text("payment refund order --key third --amount 6", 3);
+            assert!(text.contains("exceeds_payment"), "{text}");
+            let refund = ledger.run_json("payment refund order --key third");
+            assert_eq!(refund["legs"][0]["amount"], "5");
+            let state = ledger.run_json("payment settlements order");
+            assert_eq!(state["settlements"].as_array().unwrap().len(), 3);
+            assert_eq!(ledger.run_json("account get 2")["balance"], "0");
+        }
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use mergeledger_executor::{Replay, ReplayError};
 use mergeledger_node::{RestoreJob, read_ledger_checkpoint, write_ledger_checkpoint};
-use mergeledger_protocol::backup::{Origin, RestoreProgress, RestoreRequest};
+use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreProgress, RestoreRequest};
 use mergeledger_protocol::client::{Request, Response};
 use mergeledger_storage::{Checkpoint, HistoryOptions, StorageError, Store};
 use mergeledger_types::{AssetId, BlockNumber, DecidedBlock, NodeId, ShardId};
@@ -83,7 +83,9 @@ impl Cluster {
             inherits_history: false,
             plan_hash: 0,
         };
-        let (origin_details, archive, plan) = Default::default();
+        let legacy_end_block = Some(self.get_config().find_legacy_end_block());
+        let origin_details = Some(OriginDetails { legacy_end_block, ..OriginDetails::default() });
+        let (archive, plan) = Default::default();
         let assets = self.config.assets.clone();
         let request = RestoreRequest { origin, origin_details, assets, archive, plan };
         tracing::info!(?origin, ?parameters, "restoring");
