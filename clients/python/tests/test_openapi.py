@@ -21,6 +21,7 @@ CHECKS = [
 DOCUMENTED_ERRORS = re.compile(
     "from and to must differ|floating point|^Idempotency-Key:|^id: .*(bytes|differs)"
     "|is not a time|is not a next_cursor|period is reversed|^legs: excludes amount|^leg: |^memo: "
+    r"|^expires_(at|in_seconds): |^ids\[\d+\]: .*bytes|^id: the ID is reserved|^to: must differ"
 )
 
 
@@ -55,7 +56,7 @@ def list_boundary_values():
     return [*integers, *map(str, integers), "+7", "007", "-0", "1.0", "", True, None]
 
 
-def test_document_accepts_exactly_the_valid_operations(cluster):
+def test_document_accepts_exactly_the_valid_operations(cluster, client):
     leg = {"from": 11, "to": 12, "amount": 1, "asset": 1}
     caller_data = {"code": 1, "reference": 1, "memo": "a"}
     limits = {"floor": 0, "ceiling": 1, "debit_cap_per_block": 1, "debits_frozen": False}
@@ -65,6 +66,7 @@ def test_document_accepts_exactly_the_valid_operations(cluster):
         {"type": "transfer", "legs": [leg]},
         {"type": "mint", "to": 11, "amount": 1, "asset": 1, **caller_data},
         {"type": "sweep", "from": 11, "to": 12, "asset": 1, "keep": 0, "max_amount": 1, "memo": ""},
+        {"type": "hold", **leg, "expires_in_seconds": 1, **caller_data},
         {"type": "create_account", "account": 11, "asset": 99, "reference": 1, **limits},
         {"type": "update_account", "account": 11, **limits},
     ]
@@ -77,6 +79,22 @@ def test_document_accepts_exactly_the_valid_operations(cluster):
     for legs in [[], [leg] * 16, [leg] * 17, [{**leg, "unknown": 1}]]:
         operations += [{"type": "transfer", "legs": legs, **fields} for fields in ({}, leg)]
     operations = [{"id": generate_id(), **operation} for operation in operations]
+    # The ledger refuses every valid settlement of a cancelled ID, so only its form can be invalid.
+    parent = client.cancel_payment(generate_id()).id
+    capture = {"to": 11, "amount": 1, "leg": 0, "release_remainder": True, "extra_legs": [leg]}
+    settlements = [
+        {"type": "capture", "hold_id": parent, **capture, **caller_data},
+        {"type": "void", "hold_id": parent, **caller_data},
+        {"type": "refund", "payment_id": parent, "amount": 1, **caller_data},
+    ]
+    operations += [
+        {"key": generate_id(), **settlement, name: value}
+        for settlement in settlements
+        for name in [*sorted(settlement.keys() - {"hold_id", "payment_id"}), "key", "id", "unknown"]
+        for value in list_boundary_values()
+    ]
+    for leg_count in [0, 14, 15]:
+        operations.append({**settlements[0], "key": generate_id(), "extra_legs": [leg] * leg_count})
 
     url, headers = cluster.urls[0], {"Authorization": f"Bearer {cluster.token}"}
     document = urllib3.request("GET", f"{url}/openapi.json", timeout=60).json()

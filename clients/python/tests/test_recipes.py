@@ -3,7 +3,6 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import timedelta
 from functools import partial
 from pathlib import Path
 from types import ModuleType
@@ -11,7 +10,7 @@ from types import ModuleType
 import pytest
 from conftest import ACCOUNT_IDS
 
-from mergeledger import Client, CreateAccount, Leg, Mint, Transfer, UpdateAccount, generate_id
+from mergeledger import Client, CreateAccount, Hold, Leg, Mint, Transfer, UpdateAccount, generate_id
 
 
 @pytest.fixture(scope="module")
@@ -25,12 +24,8 @@ def recipes(cluster):
         yield module
 
 
-@pytest.fixture(autouse=True)
-def holding_account(recipes, client):
-    """A new holding account with other customers' money, so that its floor prevents nothing."""
-    recipes.HOLDS = next(ACCOUNT_IDS)
-    client.submit(CreateAccount(recipes.HOLDS, 1))
-    assert client.submit(Mint(recipes.HOLDS, 10_000, 1)).status == "committed"
+def commit_hold(recipes, payer, amount):
+    return recipes.commit_operation(generate_id(), Hold(payer, amount, 1, 900)).id
 
 
 def commit_transfer(recipes, payer, payee, amount):
@@ -50,19 +45,20 @@ def freeze_credits(client, account):
 
 def test_capture_and_release_race_and_retry_with_new_keys(recipes, client, accounts):
     customer, merchant = accounts
-    hold = commit_transfer(recipes, customer, recipes.HOLDS, 100)
+    hold = commit_hold(recipes, customer, 100)
     steps = [recipes.commit_refund, partial(recipes.commit_capture, to_account=merchant)]
     for expected_error_count in [1, 2]:
         with ThreadPoolExecutor() as pool:
             futures = [pool.submit(step, generate_id(), hold) for step in steps]
         reasons = [error.result.reason for future in futures if (error := future.exception())]
         assert reasons == ["exceeds_payment"] * expected_error_count
-    assert sorted(get_balances(client, *accounts, recipes.HOLDS)) == [0, 100, 10_000]
+    assert sorted(get_balances(client, *accounts)) == [0, 100]
+    assert client.get_account(customer).held == 0
 
 
 def test_capture_cannot_exceed_its_hold(recipes, client, accounts):
     customer, merchant = accounts
-    hold = commit_transfer(recipes, customer, recipes.HOLDS, 20)
+    hold = commit_hold(recipes, customer, 20)
     with pytest.raises(recipes.NotCommittedError, match="amount 25 exceeds the remainder 20"):
         recipes.commit_capture("a", hold, to_account=merchant, amount=25)
     recipes.commit_capture("a", hold, to_account=merchant, amount=20)
@@ -71,7 +67,7 @@ def test_capture_cannot_exceed_its_hold(recipes, client, accounts):
 
 def test_refused_hold_cannot_be_released(recipes, client, accounts):
     with pytest.raises(recipes.NotCommittedError, match="insufficient_funds") as refusal:
-        commit_transfer(recipes, accounts[0], recipes.HOLDS, 2000)
+        commit_hold(recipes, accounts[0], 2000)
     with pytest.raises(recipes.NotCommittedError, match="payment_not_settleable"):
         recipes.commit_refund("a", refusal.value.result.id)
     with pytest.raises(recipes.NotCommittedError, match="payment_not_found"):
@@ -120,17 +116,18 @@ def test_payroll_rerun_pays_only_the_refused_salaries(recipes, client, accounts)
     assert get_balances(client, *accounts) == [110, 10]
 
 
-def test_only_the_remainders_of_expired_holds_are_released(recipes, client, accounts):
+def test_void_releases_only_the_remainder_also_of_a_frozen_account(recipes, client, accounts):
     customer, merchant = accounts
-    holds = [commit_transfer(recipes, customer, recipes.HOLDS, 20) for _ in range(4)]
+    holds = [commit_hold(recipes, customer, 20) for _ in range(4)]
     recipes.commit_capture("a", holds[0], to_account=merchant)
     recipes.commit_capture("a", holds[1], to_account=merchant, amount=5)
-    to_time = client.get_payment(holds[2]).timestamp + timedelta(microseconds=1)
-    with freeze_credits(client, customer):
-        assert len(recipes.release_expired_holds(to_time)) == 2
+    client.submit(UpdateAccount(customer, credits_frozen=True, debits_frozen=True))
     for _ in range(2):
-        assert recipes.release_expired_holds(to_time) == []
-        assert get_balances(client, *accounts, recipes.HOLDS) == [55, 25, 10_020]
+        assert [recipes.void_hold(hold) for hold in holds[:3]] == [0, 15, 20]
+        account = client.get_account(customer)
+        assert (account.balance, account.held, account.available) == (75, 20, 55)
+    with pytest.raises(recipes.NotCommittedError, match="payment_not_found"):
+        recipes.void_hold(generate_id())
 
 
 @pytest.mark.parametrize("is_concurrent", [False, True])
@@ -139,7 +136,7 @@ def test_closing_leaves_held_money_to_the_merchant(
 ):
     (customer, payout_account), merchant = accounts, next(ACCOUNT_IDS)
     client.submit(CreateAccount(merchant, 1))
-    hold, sweep_account = Transfer([Leg(customer, recipes.HOLDS, 80, 1)]), recipes.sweep_account
+    hold, sweep_account = Hold(customer, 80, 1, 900), recipes.sweep_account
 
     def hold_and_sweep(*arguments):
         client.submit(hold)
@@ -149,16 +146,16 @@ def test_closing_leaves_held_money_to_the_merchant(
     if not is_concurrent:
         client.submit(hold)
     for _ in range(2):
-        assert recipes.close_account(customer, payout_account) == [hold.id]
+        assert recipes.close_account(customer, payout_account) == 80
     recipes.commit_capture("a", hold.id, to_account=merchant, amount=70, release_remainder=True)
-    assert recipes.close_account(customer, payout_account) == []
-    assert get_balances(client, *accounts, merchant, recipes.HOLDS) == [0, 30, 70, 10_000]
+    assert recipes.close_account(customer, payout_account) == 0
+    assert get_balances(client, *accounts, merchant) == [0, 30, 70]
     assert client.get_account(customer).ceiling == 0
 
 
 def test_closing_pays_out_once_after_a_crash_at_each_write(recipes, client, accounts, monkeypatch):
     customer, payout_account = accounts
-    recipes.commit_refund("a", commit_transfer(recipes, customer, recipes.HOLDS, 20))
+    recipes.commit_refund("a", commit_hold(recipes, customer, 20))
     send_request, sent_writes = recipes.client._transport.send_request, set()
 
     def crash_after_new_write(path, body, *arguments, **options):
@@ -172,8 +169,8 @@ def test_closing_pays_out_once_after_a_crash_at_each_write(recipes, client, acco
     for _ in range(3):
         with pytest.raises(InterruptedError):
             recipes.close_account(customer, payout_account)
-    assert recipes.close_account(customer, payout_account) == []
-    assert get_balances(client, *accounts, recipes.HOLDS) == [0, 100, 10_000]
+    assert recipes.close_account(customer, payout_account) == 0
+    assert get_balances(client, *accounts) == [0, 100]
 
 
 def test_closing_finishes_after_an_unfreeze_and_a_later_credit(recipes, client, accounts):
@@ -184,16 +181,16 @@ def test_closing_finishes_after_an_unfreeze_and_a_later_credit(recipes, client, 
     client.submit(UpdateAccount(customer, credits_frozen=False))
     client.submit(Mint(customer, 7, 1))
     for _ in range(2):
-        assert recipes.close_account(customer, payout_account) == []
+        assert recipes.close_account(customer, payout_account) == 0
         assert get_balances(client, *accounts) == [0, 107]
     assert client.get_account(customer).credits_frozen
 
 
 def test_closing_sets_the_limits_of_a_reopened_account(recipes, client, accounts):
     customer, payout_account = accounts
-    assert recipes.close_account(customer, payout_account) == []
+    assert recipes.close_account(customer, payout_account) == 0
     reopening = UpdateAccount(customer, floor=-500, ceiling=500, debits_frozen=False)
     assert client.submit(reopening).status == "committed"
-    assert recipes.close_account(customer, payout_account) == []
+    assert recipes.close_account(customer, payout_account) == 0
     account = client.get_account(customer)
     assert (account.floor, account.ceiling, account.debits_frozen) == (0, 0, True)

@@ -16,7 +16,7 @@ from unittest import mock
 
 import pytest
 
-from mergeledger import ApiError, CertificateError, Client, Leg, Mint, Transfer
+from mergeledger import ApiError, CertificateError, Client, Leg, Mint, Transfer, Void
 
 
 @contextlib.contextmanager
@@ -144,6 +144,16 @@ def test_rejection_after_attempts_that_submitted_nothing_is_invalid():
         refusing_socket.bind(("127.0.0.1", 0))
         urls = [f"http://127.0.0.1:{refusing_socket.getsockname()[1]}", f"http://{address}"]
         assert capture_hold(Client(urls, "token")).status == "invalid"
+
+
+@pytest.mark.parametrize(("earlier_replies", "expected"), [([], "invalid"), ([b""], "unknown")])
+def test_missing_parent_in_a_batch_is_unknown_after_an_unanswered_attempt(
+    earlier_replies, expected
+):
+    row = {"id": None, "key": "a", "status": "invalid", "reason": "payment_not_found"}
+    with run_server([*earlier_replies, (200, {}, {"results": [row]})]) as address:
+        result = Client(f"http://{address}", "token").submit(Void("hold", key="a"))
+    assert (result.status, result.key, result.id) == (expected, "a", "")
 
 
 def test_revocation_between_attempts_keeps_the_results_of_a_batch():

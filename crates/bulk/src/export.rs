@@ -26,6 +26,9 @@ const BALANCE_COLUMNS: &str = "id,asset,balance,block,floor,ceiling,debit_cap_pe
                                credit_count_this_day,held,available";
 const PAYMENT_COLUMNS: &str =
     "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp";
+/// They follow the columns of release 0.4.0.
+const ADDED_PAYMENT_COLUMNS: &str =
+    "settlement_type,settled_payment_id,released_amount,expires_at,memo";
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
 
@@ -53,7 +56,7 @@ pub fn encode_balance_header(format: Format) -> Vec<u8> {
 
 pub fn encode_payment_header(format: Format, accounts: &[AccountId]) -> Vec<u8> {
     let filter_columns = if accounts.is_empty() { "" } else { ",omitted_leg_count" };
-    format.encode_header(&format!("{PAYMENT_COLUMNS}{filter_columns},memo"))
+    format.encode_header(&format!("{PAYMENT_COLUMNS}{filter_columns},{ADDED_PAYMENT_COLUMNS}"))
 }
 
 /// Yields every account as of the current block, in no particular order.
@@ -136,7 +139,7 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
     Some((Format::Csv, block.parse().ok()?))
 }
 
-/// Ignores what earlier releases did not print in `right`: the field `lineage`, and an empty column `memo`.
+/// Ignores what earlier releases did not print in `right`: the field `lineage`, and empty added columns.
 pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
     let parse_fields = |line| {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line).ok()?;
@@ -144,7 +147,7 @@ pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
         Some(fields)
     };
     left == right
-        || left.strip_suffix(b",\n").is_some_and(|row| right.strip_suffix(b"\n") == Some(row))
+        || left.strip_suffix(b",,,,,\n").is_some_and(|row| right.strip_suffix(b"\n") == Some(row))
         || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
 }
 
@@ -173,6 +176,13 @@ fn encode_blocks(
         for index in 0..block.operations.len() {
             let mut payment = PaymentResponse::new(None, &block.get_stored_operation(index));
             let omitted_leg_count = remove_other_legs(&mut payment, accounts);
+            // Only another leg of this settlement's parent names one of `accounts`.
+            if omitted_leg_count.is_some() && payment.legs.is_empty() {
+                continue;
+            }
+            if payment.expires_in_seconds.is_some() {
+                payment = payment.with_timestamp(block.timestamp_micros);
+            }
             record_count += 1;
             match format {
                 Format::Csv => {
@@ -229,6 +239,11 @@ struct PaymentRow<'a> {
     /// In all rows of a filtered export.
     #[serde(skip_serializing_if = "Option::is_none")]
     omitted_leg_count: Option<usize>,
+    settlement_type: Option<&'static str>,
+    settled_payment_id: Option<&'a str>,
+    /// Only in an operation's first row, so that the column can be summed.
+    released_amount: Option<Decimal<u64>>,
+    expires_at: Option<&'a str>,
     /// Has no line break, because a resumed export takes each line for a row.
     memo: Option<Cow<'a, str>>,
 }
@@ -255,6 +270,10 @@ fn encode_csv_rows(
         reference: payment.reference,
         timestamp,
         omitted_leg_count,
+        settlement_type: payment.settlement_type,
+        settled_payment_id: payment.settled_payment_id.as_deref(),
+        released_amount: payment.released_amount,
+        expires_at: payment.expires_at.as_deref(),
         memo: payment.memo.as_deref().map(escape_controls).map(escape_formula),
     };
     if payment.legs.is_empty() {
@@ -264,5 +283,6 @@ fn encode_csv_rows(
         (row.from, row.to, row.amount, row.asset) =
             (Some(leg.from), Some(leg.to), Some(leg.amount), Some(leg.asset));
         encoder.encode_row(&row);
+        row.released_amount = None;
     }
 }

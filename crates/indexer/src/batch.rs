@@ -3,7 +3,7 @@
 use mergeledger_protocol::index::{Entry, EntryKind, ReferenceRow, RowPosition};
 use mergeledger_types::{
     AccountId, BlockNumber, Body, BodyView, CallerData, DecidedBlock, Lineage, OperationRow,
-    Posting, iter_postings,
+    Posting, Settlement, SettlementAction, iter_postings,
 };
 
 use crate::checksum::{TableHashes, compute_checksum, hash_block, hash_entry, hash_reference};
@@ -85,8 +85,11 @@ impl IndexBatch {
                 let operation_bytes = usize::from(operations.may_have_extended_bodies())
                     * extended_bytes
                     + usize::from(operations.may_have_other_bodies()) * size_of::<Body>();
+                let settlement_count =
+                    operations.get_rows().iter().filter(|row| row.id.is_settlement()).count();
                 operations.get_max_leg_count() * leg_bytes
                     + operations.len() * operation_bytes
+                    + settlement_count * size_of::<Settlement>()
                     + size_of_val(&refusals[..])
                     + size_of_val(&actual_legs[..])
                     + operations.get_memo_bytes()
@@ -223,9 +226,15 @@ impl EntrySource {
             reference,
             kind: match body {
                 BodyView::Other(Body::Sweep(_)) => EntryKind::Sweep,
+                // A void or an expiry has no posting.
+                BodyView::Other(Body::Settlement(settlement)) => match settlement.action {
+                    SettlementAction::Capture { .. } => EntryKind::Capture,
+                    _ => EntryKind::Refund,
+                },
                 _ => EntryKind::Plain,
             },
             memo: memo.into(),
+            settled_payment_id: body.get_settlement().map(|settlement| settlement.parent),
         }
     }
 }

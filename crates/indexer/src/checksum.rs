@@ -47,12 +47,21 @@ pub(crate) fn hash_entry(entry: &Entry) -> u64 {
         entry.counterparty.map_or(0, |account| account.0),
         entry.code.into(),
     ]);
-    if entry.kind == EntryKind::Plain && entry.memo.is_empty() {
+    if entry.kind == EntryKind::Plain && entry.memo.is_empty() && entry.settled_payment_id.is_none()
+    {
         return hash;
     }
     let mut bytes = [0; MAX_MEMO_BYTES];
     bytes.iter_mut().zip(entry.memo.bytes()).for_each(|(byte, value)| *byte = value);
-    let hash = hash_fields([hash, entry.kind as u64, entry.memo.len() as u64]);
+    let parent = entry.settled_payment_id.map_or(0, |id| id.0);
+    let hash = hash_fields([
+        hash,
+        entry.kind as u64,
+        entry.settled_payment_id.is_none().into(),
+        ((parent >> 64) as u64).swap_bytes(),
+        (parent as u64).swap_bytes(),
+        entry.memo.len() as u64,
+    ]);
     bytes
         .as_chunks()
         .0
@@ -97,9 +106,19 @@ pub(crate) fn format_hash_expressions() -> [String; 3] {
         "code",
     ]);
     let words = Vec::from_iter((1..MAX_MEMO_BYTES).step_by(8).map(|it| format_word("memo", it)));
-    let fields =
-        [&entry_hash, "kind", "length(memo)"].into_iter().chain(words.iter().map(String::as_str));
+    let parent_words =
+        [1, 9].map(|it| format!("ifNull({}, 0)", format_word("settled_payment_id", it)));
+    let fields = [
+        &entry_hash,
+        "kind",
+        "isNull(settled_payment_id)",
+        &parent_words[0],
+        &parent_words[1],
+        "length(memo)",
+    ];
+    let fields = fields.into_iter().chain(words.iter().map(String::as_str));
     let full_hash = format_hash(&Vec::from_iter(fields));
-    let entry_hash = format!("if(kind = 0 AND empty(memo), {entry_hash}, {full_hash})");
+    let is_plain = "kind = 0 AND empty(memo) AND isNull(settled_payment_id)";
+    let entry_hash = format!("if({is_plain}, {entry_hash}, {full_hash})");
     [entry_hash, reference_hash, format_hash(&["block", "timestamp_micros", "lineage"])]
 }

@@ -113,6 +113,8 @@ pub struct Entry {
     pub reference: u128,
     pub kind: EntryKind,
     pub memo: Memo,
+    /// The parent of a capture or a refund.
+    pub settled_payment_id: Option<PaymentId>,
 }
 
 /// Stores keep the discriminants.
@@ -121,6 +123,8 @@ pub enum EntryKind {
     /// A transfer, a mint or a burn, which the counterparty and the sign distinguish.
     Plain = 0,
     Sweep = 1,
+    Capture = 2,
+    Refund = 3,
 }
 
 impl EntryKind {
@@ -128,8 +132,18 @@ impl EntryKind {
         self == Self::Sweep
     }
 
+    pub fn get_settlement_type(self) -> Option<&'static str> {
+        match self {
+            Self::Plain | Self::Sweep => None,
+            Self::Capture => Some("capture"),
+            Self::Refund => Some("refund"),
+        }
+    }
+
     pub fn from_discriminant(discriminant: u8) -> Option<Self> {
-        [Self::Plain, Self::Sweep].into_iter().find(|&kind| kind as u8 == discriminant)
+        [Self::Plain, Self::Sweep, Self::Capture, Self::Refund]
+            .into_iter()
+            .find(|&kind| kind as u8 == discriminant)
     }
 }
 

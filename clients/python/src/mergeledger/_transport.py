@@ -7,6 +7,7 @@ import random
 import ssl
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import urllib3
@@ -22,6 +23,12 @@ _UNSUBMITTED_STATUSES = (408, 429)
 
 _NON_FINAL_STATUSES = (401, 403, 404)
 """The rejections that another attempt of the same request may have passed, or may still pass."""
+
+
+@dataclass
+class AttemptHistory:
+    may_apply: bool = False
+    """Whether an attempt of the request has an unknown outcome."""
 
 
 class Transport:
@@ -62,16 +69,19 @@ class Transport:
         wait_seconds: float = 0,
         *,
         has_sent: bool = False,
-        may_apply: bool = False,
+        is_read: bool = False,
+        attempts: AttemptHistory | None = None,
         idempotency_key: str | None = None,
     ) -> dict[str, Any]:
         """Send a GET, or a POST of `body`, until a gateway answers or `deadline` passes.
 
         `wait_seconds` extends the timeout of each attempt, for long polling.
         `CertificateError` promises that nothing was sent, so `has_sent` rules it out.
-        `may_apply` states that an earlier attempt has an unknown outcome. After any such attempt,
-        a POST raises `UnavailableError` for a rejection that is not final.
+        This updates `attempts`. After an attempt with an unknown outcome, a POST raises
+        `UnavailableError` for a rejection that is not final, unless `is_read`.
         """
+        attempts = attempts or AttemptHistory()
+        is_write = body is not None and not is_read
         attempt_timeout = self._attempt_timeout + max(wait_seconds, 0)
         key_header = {} if idempotency_key is None else {"Idempotency-Key": idempotency_key}
         backoff = _FIRST_BACKOFF_SECONDS
@@ -100,7 +110,8 @@ class Transport:
                 else:
                     has_sent = True
                     # This class includes refused connections and failed name lookups.
-                    may_apply |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
+                    is_unsent = isinstance(error, urllib3.exceptions.ConnectTimeoutError)
+                    attempts.may_apply |= not is_unsent
             else:
                 has_sent = True
                 failure = f"{self._urls[url_index]}: status {response.status}"
@@ -108,13 +119,13 @@ class Transport:
                     failure += ", in an incomplete reply"
                 elif not _is_transient(response.status):
                     self._url_index = url_index
-                    if body is not None and may_apply and response.status in _NON_FINAL_STATUSES:
+                    if is_write and attempts.may_apply and response.status in _NON_FINAL_STATUSES:
                         raise UnavailableError(
                             f"an earlier attempt may still apply; last failure: {failure}, "
                             + response.data[:200].decode(errors="replace")
                         )
                     return _decode_response(response)
-                may_apply |= response.status not in _UNSUBMITTED_STATUSES
+                attempts.may_apply |= response.status not in _UNSUBMITTED_STATUSES
                 retry_times[url_index] = time.monotonic() + _parse_retry_delay(response)
             # An error status may not be the gateway's fault, so it moves only this call.
             url_index = (url_index + 1) % len(self._urls)

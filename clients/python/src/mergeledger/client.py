@@ -4,13 +4,23 @@ import json
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from datetime import datetime
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 from urllib.parse import urlencode
 
-from mergeledger._transport import Transport
+from mergeledger._transport import AttemptHistory, Transport
 from mergeledger.errors import ApiError, UnavailableError
-from mergeledger.operations import Cancel, Operation, derive_uuid
+from mergeledger.operations import (
+    Cancel,
+    Capture,
+    Leg,
+    Operation,
+    Refund,
+    Settlement,
+    Void,
+    derive_uuid,
+)
 from mergeledger.results import (
     Account,
     Entry,
@@ -24,10 +34,15 @@ from mergeledger.results import (
 )
 
 _MAX_REQUEST_BYTES = 32 << 20
+_MAX_URL_ID_COUNT = 2_500
+_MAX_LOOKUP_ID_COUNT = 10_000
 _UNKNOWN_RETRY_SECONDS = 0.1
 
-_EncodedOperation = tuple[str, str]
-"""An operation's ID as it is sent, and its JSON text."""
+
+class _EncodedOperation(NamedTuple):
+    identity: dict[str, str | None]
+    """The fields `id` and `key` as they are sent. An operation has one of them."""
+    text: str
 
 
 class Client:
@@ -72,14 +87,15 @@ class Client:
         """The newest block in any reply. No later read of this client is older."""
         return self._newest_block
 
-    def submit(self, operation: Operation) -> Result:
+    def submit(self, operation: Operation | Settlement) -> Result:
         """Submit one operation. The gateway batches it with those of other callers."""
         return self.submit_batch([operation])[0]
 
-    def submit_batch(self, operations: Iterable[Operation]) -> list[Result]:
+    def submit_batch(self, operations: Iterable[Operation | Settlement]) -> list[Result]:
         """Submit any number of operations, and return their results in the same order.
 
-        The operations are unordered: await an account's creation or funding before using it.
+        The operations are unordered: await an account's creation or funding, or a hold, before
+        using it.
         After an `ApiError`, some of them may have been applied; resending all of them is safe.
         """
         results: list[Result] = []
@@ -103,40 +119,41 @@ class Client:
         key: str,
         amount: int | None = None,
         legs: Mapping[int, int | None] | None = None,
+        code: int | None = None,
+        reference: int | None = None,
         memo: str | None = None,
     ) -> SettlementResult:
-        """Refund a payment, or release a hold. Each `key` applies at most once to a payment.
-
-        Pass `amount` for a payment with one leg, or `legs`, which maps a leg's index to an amount
-        or to `None` for its remainder. The default is the remainder of every leg.
-        """
-        body: dict[str, Any] = _encode_parameters(amount=amount, memo=memo)
-        if legs is not None:
-            body["legs"] = [_encode_parameters(leg=index, amount=legs[index]) for index in legs]
-        return self._settle_payment(f"{derive_uuid(payment_id)}/refunds", key, body)
+        """Submit one `Refund`. Unlike `submit`, this also returns the legs that it has moved."""
+        refund = Refund(
+            payment_id, amount, legs, key=key, code=code, reference=reference, memo=memo or ""
+        )
+        return self._settle_payment(payment_id, refund)
 
     def capture_payment(
         self,
         payment_id: str,
         *,
         key: str,
-        to_account: int,
+        to_account: int | None = None,
         amount: int | None = None,
         leg: int | None = None,
         release_remainder: bool = False,
+        extra_legs: Sequence[Leg] = (),
+        code: int | None = None,
+        reference: int | None = None,
         memo: str | None = None,
     ) -> SettlementResult:
-        """Pay `amount` of a hold, by default its remainder, to `to_account`.
+        """Submit one `Capture`. Unlike `submit`, this also returns the legs that it has moved."""
+        capture = Capture(payment_id, to_account, amount, release_remainder, extra_legs, leg)
+        capture = replace(capture, key=key, code=code, reference=reference, memo=memo or "")
+        return self._settle_payment(payment_id, capture)
 
-        `leg` is the index of one of several legs. `release_remainder` also refunds the rest of
-        that leg, atomically. Each `key` applies at most once to a payment.
-        """
-        body: dict[str, Any] = _encode_parameters(to=to_account, amount=amount, leg=leg, memo=memo)
-        body["release_remainder"] = release_remainder
-        return self._settle_payment(f"{derive_uuid(payment_id)}/captures", key, body)
+    def void_hold(self, hold_id: str, *, key: str, memo: str | None = None) -> SettlementResult:
+        """Submit one `Void`."""
+        return self._settle_payment(hold_id, Void(hold_id, key=key, memo=memo or ""))
 
     def list_settlements(self, payment_id: str) -> SettlementList:
-        """Read a payment's settlements. Raise `ApiError` unless it is a committed transfer."""
+        """Read a payment's settlements. Raise `ApiError` unless it can be settled."""
         reply = self._read_path(f"/v1/payments/{derive_uuid(payment_id)}/settlements", current=True)
         remainders = [int(leg["remainder"]) for leg in reply["legs"]]
         return SettlementList(remainders, list(map(Payment.decode_json, reply["settlements"])))
@@ -148,13 +165,17 @@ class Client:
     def get_accounts(
         self, account_ids: Sequence[int], *, current: bool = True
     ) -> list[Account | None]:
-        """Read up to 2,500 accounts at one block, which is at least `newest_block`.
+        """Read up to 10,000 accounts at one block, which is at least `newest_block`.
 
         Unless `current` is false, it also includes every commit that other clients have seen.
         """
         if not account_ids:
             return []
-        reply = self._read_path("/v1/accounts", current, ids=",".join(map(str, account_ids)))
+        if len(account_ids) <= _MAX_URL_ID_COUNT:
+            reply = self._read_path("/v1/accounts", current, ids=",".join(map(str, account_ids)))
+        else:
+            reply = self._look_up_ids("accounts", map(str, account_ids), current)
+            self._observe_block(reply["block"])
         accounts = {account.id: account for account in map(Account.decode_json, reply["accounts"])}
         return [accounts.get(int(account_id)) for account_id in account_ids]
 
@@ -167,6 +188,16 @@ class Client:
                 return None
             raise
         return Payment.decode_json({**reply, "id": payment_id})
+
+    def get_payments(self, payment_ids: Sequence[str]) -> list[Payment | None]:
+        """Like `get_payment` for any number of IDs, in one request per 10,000."""
+        found = {}
+        for start in range(0, len(payment_ids), _MAX_LOOKUP_ID_COUNT):
+            ids = payment_ids[start : start + _MAX_LOOKUP_ID_COUNT]
+            for fields in self._look_up_ids("payments", ids, current=True)["payments"]:
+                found[fields["id"]] = Payment.decode_json(fields)
+                self._observe_block(fields["block"])
+        return [found.get(payment_id) for payment_id in payment_ids]
 
     def read_feed(
         self, cursor: str | None = None, *, from_block: int = 1, limit: int = 1000, wait: int = 0
@@ -236,19 +267,22 @@ class Client:
             if (cursor := reply["next_cursor"]) is None:
                 return
 
-    def _settle_payment(self, path: str, key: str, body: dict[str, Any]) -> SettlementResult:
+    def _settle_payment(self, payment_id: str, settlement: Settlement) -> SettlementResult:
+        key, body = settlement.key, settlement.encode_json()
         # The header carries the key's UUID, so the gateway cannot detect an empty key.
         if not key:
             return SettlementResult("", "invalid", field="key", message="key must not be empty")
+        for name in ("type", "key", "hold_id", "payment_id"):
+            body.pop(name, None)
         try:
             reply = self._transport.send_request(
-                f"/v1/payments/{path}",
+                f"/v1/payments/{derive_uuid(payment_id)}/{settlement.type}s",
                 json.dumps(body).encode(),
                 time.monotonic() + self._timeout,
                 idempotency_key=derive_uuid(key),
             )
         except UnavailableError as error:
-            return SettlementResult("", "unknown", message=str(error))
+            return SettlementResult("", "unknown", message=str(error), key=key)
         except ApiError as error:
             is_refusal = error.status == 422 and "code" in error.fields
             if not is_refusal and error.code not in ("invalid_request", "payment_not_found"):
@@ -257,9 +291,11 @@ class Client:
             reply = {"id": "", **error.fields}
             reply.update(status=status, reason=error.code, message=error.detail)
         self._observe_block(reply.get("block", 0))
-        return SettlementResult.decode_json(reply)
+        return SettlementResult.decode_json({**reply, "key": key})
 
-    def _split_batches(self, operations: Iterable[Operation]) -> Iterator[list[_EncodedOperation]]:
+    def _split_batches(
+        self, operations: Iterable[Operation | Settlement]
+    ) -> Iterator[list[_EncodedOperation]]:
         batch: list[_EncodedOperation] = []
         byte_count = 0
         for operation in operations:
@@ -269,7 +305,8 @@ class Client:
             if batch and (len(batch) == self._batch_size or byte_count > _MAX_REQUEST_BYTES):
                 yield batch
                 batch, byte_count = [], len(text)
-            batch.append((fields["id"], text))
+            identity = {"id": fields.get("id"), "key": fields.get("key")}
+            batch.append(_EncodedOperation(identity, text))
         if batch:
             yield batch
 
@@ -279,35 +316,49 @@ class Client:
         decided: dict[int, Result] = {}
         pending = list(range(len(batch)))
         failure = None
-        may_apply = False
+        attempts = AttemptHistory()
         while pending:
-            body = '{"operations":[' + ",".join(batch[index][1] for index in pending) + "]}"
+            body = '{"operations":[' + ",".join(batch[index].text for index in pending) + "]}"
             try:
                 reply = self._transport.send_request(
                     "/v1/operations",
                     body.encode(),
                     deadline,
                     has_sent=has_sent,
-                    may_apply=may_apply,
+                    attempts=attempts,
                 )
             except UnavailableError as error:
                 failure = str(error)
                 break
-            has_sent = may_apply = True
+            has_sent = True
             for index, fields in zip(pending, reply["results"], strict=True):
-                if fields["status"] != "invalid" and fields["id"] != batch[index][0]:
-                    detail = f"the result of {fields['id']!r} answers operation {batch[index][0]!r}"
+                identity = batch[index].identity
+                actual = {name: fields.get(name) for name in identity}
+                if fields["status"] != "invalid" and actual != identity:
+                    detail = f"the result of {actual} answers the operation {identity}"
                     raise ApiError(200, "wrong_result", detail)
-                if fields["status"] != "unknown":
-                    decided[index] = Result.decode_json({**fields, "id": batch[index][0]})
+                if fields.get("reason") == "payment_not_found" and attempts.may_apply:
+                    message = "the payment had no outcome, but an earlier attempt may still find it"
+                    fields.update(status="unknown", message=message)
+                    decided[index] = Result.decode_json(fields | identity)
+                elif fields["status"] != "unknown":
+                    decided[index] = Result.decode_json(fields | identity)
             self._observe_block(max(fields.get("block", 0) for fields in reply["results"]))
             pending = [index for index in pending if index not in decided]
+            attempts.may_apply = True
             if pending:
                 time.sleep(_UNKNOWN_RETRY_SECONDS)
         return [
-            decided.get(index) or Result(operation_id, "unknown", message=failure)
-            for index, (operation_id, _) in enumerate(batch)
+            decided.get(index)
+            or Result.decode_json({"status": "unknown", "message": failure, **operation.identity})
+            for index, operation in enumerate(batch)
         ]
+
+    def _look_up_ids(self, resource: str, ids: Iterable[str], current: bool) -> dict[str, Any]:
+        min_block = None if current else self._newest_block
+        body = json.dumps({"ids": list(ids), **_encode_parameters(min_block=min_block)}).encode()
+        deadline = time.monotonic() + self._timeout
+        return self._transport.send_request(f"/v1/{resource}/lookup", body, deadline, is_read=True)
 
     def _read_path(self, path: str, current: bool, **parameters: str) -> dict[str, Any]:
         if not current and self._newest_block is not None:

@@ -4,8 +4,9 @@ import os
 import re
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any, ClassVar, Literal
 
 _ID_NAMESPACE = uuid.UUID("6d657267-656c-4564-a765-722d69647331")
@@ -34,6 +35,10 @@ def _encode_fields(fields: dict[str, Any]) -> dict[str, Any]:
         )
         for name, value in fields.items()
     }
+
+
+def _encode_present_fields(fields: dict[str, Any]) -> dict[str, Any]:
+    return _encode_fields({name: value for name, value in fields.items() if value is not None})
 
 
 @dataclass(frozen=True)
@@ -119,9 +124,98 @@ class Sweep(Operation):
     memo: str = ""
 
     def encode_json(self) -> dict[str, Any]:
+        return {"type": self.type, **_encode_present_fields(vars(self))}
+
+
+@dataclass(frozen=True)
+class Hold(Operation):
+    """Makes `amount` of the balance unavailable until it is captured, voided or expires.
+
+    Pass either `expires_in_seconds` or `expires_at`, which needs a time zone: at most 30 days.
+    `to_account` binds the payee.
+    """
+
+    type = "hold"
+    from_account: int
+    amount: int
+    asset: int
+    expires_in_seconds: int | None = None
+    expires_at: datetime | None = None
+    to_account: int | None = None
+    code: int = 0
+    reference: int = 0
+    memo: str = ""
+
+    def encode_json(self) -> dict[str, Any]:
+        expires_at = self.expires_at and self.expires_at.isoformat()
+        fields = {**vars(self), "expires_at": expires_at}
+        return {"type": self.type, **_encode_present_fields(fields)}
+
+
+@dataclass(frozen=True, kw_only=True)
+class Settlement:
+    """Base class of captures, voids and refunds. Each `key` applies at most once to a payment.
+
+    Without `code` and `reference`, it inherits those of its payment.
+    """
+
+    type: ClassVar[str]
+    key: str = field(default_factory=generate_id)
+    code: int | None = None
+    reference: int | None = None
+    memo: str = ""
+
+    def encode_json(self) -> dict[str, Any]:
+        return {"type": self.type, **_encode_present_fields(vars(self))}
+
+
+@dataclass(frozen=True)
+class Capture(Settlement):
+    """Pays `amount` of a hold, by default its remainder, to `to_account` or its bound payee.
+
+    `release_remainder` also releases the rest, and `extra_legs` commit or fail with the capture.
+    `hold_id` can also name a transfer, of which `leg` selects one of several legs.
+    """
+
+    type = "capture"
+    hold_id: str
+    to_account: int | None = None
+    amount: int | None = None
+    release_remainder: bool = False
+    extra_legs: Sequence[Leg] = ()
+    leg: int | None = None
+
+    def encode_json(self) -> dict[str, Any]:
+        extra_legs = [_encode_fields(vars(leg)) for leg in self.extra_legs]
+        return {**super().encode_json(), "extra_legs": extra_legs}
+
+
+@dataclass(frozen=True)
+class Void(Settlement):
+    """Releases the remainder of a hold. No limit or freeze refuses it."""
+
+    type = "void"
+    hold_id: str
+
+
+@dataclass(frozen=True)
+class Refund(Settlement):
+    """Pays a transfer or a capture back. The default is the remainder of every leg.
+
+    Pass `amount` for a payment with one leg, or `legs`, which maps a leg's index to an amount or
+    to `None` for its remainder.
+    """
+
+    type = "refund"
+    payment_id: str
+    amount: int | None = None
+    legs: Mapping[int, int | None] | None = None
+
+    def encode_json(self) -> dict[str, Any]:
         fields = super().encode_json()
-        if self.max_amount is None:
-            del fields["max_amount"]
+        if self.legs is not None:
+            portions = ({"leg": leg, "amount": amount} for leg, amount in self.legs.items())
+            fields["legs"] = list(map(_encode_present_fields, portions))
         return fields
 
 
@@ -144,6 +238,8 @@ class CreateAccount(Operation):
     debit_cap_per_month: int | None = None
     credit_cap_per_month: int | None = None
     utc_offset_seconds: int = 0
+    debit_count_per_day: int | None = None
+    credit_count_per_day: int | None = None
 
 
 @dataclass(frozen=True)
@@ -163,6 +259,8 @@ class UpdateAccount(Operation):
     debit_cap_per_month: int | Literal["keep"] | None = "keep"
     credit_cap_per_month: int | Literal["keep"] | None = "keep"
     utc_offset_seconds: int | Literal["keep"] = "keep"
+    debit_count_per_day: int | Literal["keep"] | None = "keep"
+    credit_count_per_day: int | Literal["keep"] | None = "keep"
 
     def encode_json(self) -> dict[str, Any]:
         fields = super().encode_json()

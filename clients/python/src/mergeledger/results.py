@@ -24,7 +24,9 @@ def _decode_legs(fields: dict[str, Any]) -> tuple[Leg, ...]:
 class Result:
     """`committed` and `refused` are final. After `unknown`, resend or cancel the same ID.
 
-    Among the results of submissions, only a committed sweep has an `amount`.
+    Among the results of submissions, only a committed sweep or settlement has an `amount`.
+    A settlement's result has its `key`, which only a repeat resolves after `unknown`. Its `id` is
+    its `settlement_id` if it has committed, and empty if it is not known to be stored.
     """
 
     id: str
@@ -36,11 +38,13 @@ class Result:
     field: str | None = None
     message: str | None = None
     amount: int | None = None
+    key: str | None = None
+    settlement_id: str | None = None
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
         return cls(
-            id=fields["id"],
+            id=fields["id"] or fields.get("settlement_id", ""),
             status=fields["status"],
             block=fields.get("block"),
             replayed=fields.get("replayed", False),
@@ -49,12 +53,17 @@ class Result:
             field=fields.get("field"),
             message=fields.get("message"),
             amount=_parse_optional_integer(fields.get("amount")),
+            key=fields.get("key"),
+            settlement_id=fields.get("settlement_id"),
         )
 
 
 @dataclass(frozen=True)
 class Account:
-    """An account as of `block`, in minor units. A usage is `None` without its cap."""
+    """An account as of `block`, in minor units. A usage is `None` without its limit.
+
+    `balance` includes `held`, and the floor bounds `available`, which is their difference.
+    """
 
     id: int
     asset: int
@@ -76,6 +85,12 @@ class Account:
     credited_this_day: int | None
     debited_this_month: int | None
     credited_this_month: int | None
+    debit_count_per_day: int | None
+    credit_count_per_day: int | None
+    debit_count_this_day: int | None
+    credit_count_this_day: int | None
+    held: int
+    available: int
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
@@ -100,12 +115,21 @@ class Account:
             credited_this_day=_parse_optional_integer(fields["credited_this_day"]),
             debited_this_month=_parse_optional_integer(fields["debited_this_month"]),
             credited_this_month=_parse_optional_integer(fields["credited_this_month"]),
+            debit_count_per_day=fields["debit_count_per_day"],
+            credit_count_per_day=fields["credit_count_per_day"],
+            debit_count_this_day=fields["debit_count_this_day"],
+            credit_count_this_day=fields["credit_count_this_day"],
+            held=int(fields["held"]),
+            available=int(fields["available"]),
         )
 
 
 @dataclass(frozen=True)
 class Payment:
-    """A stored operation. Only a transfer has `legs`; `fields` is the whole reply."""
+    """A stored operation. `fields` is the whole reply.
+
+    Only the type `transfer`, which includes captures and refunds, has `legs`.
+    """
 
     type: str
     result: Result
@@ -126,20 +150,51 @@ class Payment:
         """The time of the block that decided the operation."""
         return datetime.fromisoformat(self.fields["timestamp"])
 
+    @property
+    def settlement_type(self) -> Literal["capture", "void", "refund", "expiry"] | None:
+        return self.fields.get("settlement_type")
+
+    @property
+    def settled_payment_id(self) -> str | None:
+        """The UUID of the hold or payment that a settlement settles."""
+        return self.fields.get("settled_payment_id")
+
+    @property
+    def released_amount(self) -> int:
+        """What a settlement has released of a hold."""
+        return int(self.fields.get("released_amount", 0))
+
+    @property
+    def expires_at(self) -> datetime | None:
+        """The expiry of a hold."""
+        text = self.fields.get("expires_at")
+        return None if text is None else datetime.fromisoformat(text)
+
+    @property
+    def remainder(self) -> int | None:
+        """What a committed hold still reserves. Only a lookup by ID has it."""
+        return _parse_optional_integer(self.fields.get("remainder"))
+
+    @property
+    def state(self) -> Literal["open", "captured", "voided", "expired"] | None:
+        """The state of a committed hold. Only a lookup by ID has it."""
+        return self.fields.get("state")
+
 
 @dataclass(frozen=True)
 class SettlementResult(Result):
-    """The result of a refund or capture. After `unknown`, repeat the call with the same key.
+    """The result of a single settlement. After `unknown`, repeat the call with the same key.
 
-    `id` is the UUID of the settlement's own transfer, or empty if none is known to be stored.
-    Only a committed result has `legs`.
+    A commit has moved `legs` between accounts, and has released `released_amount` of a hold.
     """
 
     legs: tuple[Leg, ...] = ()
+    released_amount: int = 0
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
-        return replace(super().decode_json(fields), legs=_decode_legs(fields))
+        result, released_amount = super().decode_json(fields), int(fields.get("released_amount", 0))
+        return replace(result, legs=_decode_legs(fields), released_amount=released_amount)
 
 
 @dataclass(frozen=True)
@@ -174,6 +229,8 @@ class Entry:
     code: int
     reference: int
     memo: str = ""
+    settlement_type: Literal["capture", "refund"] | None = None
+    settled_payment_id: str | None = None
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
@@ -189,6 +246,8 @@ class Entry:
             code=fields["code"],
             reference=int(fields["reference"]),
             memo=fields.get("memo", ""),
+            settlement_type=fields.get("settlement_type"),
+            settled_payment_id=fields.get("settled_payment_id"),
         )
 
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt};
 use mergeledger_client::{Client, Consistency};
-use mergeledger_types::{Account, BlockNumber, StoredOperation};
+use mergeledger_types::{Account, BlockNumber, PaymentId, PaymentSettlements, StoredOperation};
 
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
@@ -24,6 +24,8 @@ struct WindowState<R: Record> {
     /// One for each valid entry.
     operations: Vec<Option<StoredOperation>>,
     respellings: Vec<Respelling>,
+    /// The payments that the window settles, at `block` or later.
+    parents: Vec<PaymentSettlements>,
 }
 
 /// Returns `input` with its plan and its repeated keys.
@@ -63,12 +65,13 @@ async fn plan_file<R: Record>(
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
     let mut file_respellings = Vec::new();
     while let Some(state) = states.next().await {
-        let WindowState { entries, block, accounts, operations, respellings } = state?;
+        let WindowState { entries, block, accounts, operations, respellings, parents } = state?;
         file_respellings.extend(respellings);
         if file_respellings.len() > MAX_RESPELLING_COUNT {
             return Err(file_respellings[0].create_error());
         }
         planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten())?;
+        planner.set_parents(block, parents)?;
         let mut operations = operations.into_iter();
         for mut entry in entries {
             let prediction = entry.record.as_ref().map_or(Prediction::default(), |record| {
@@ -86,18 +89,38 @@ async fn plan_file<R: Record>(
     Ok((report, plan, keys))
 }
 
-/// Leaves `operations` and `respellings` empty.
+/// Leaves `operations` and `respellings` empty, and `parents` possibly older than `block`.
 async fn read_accounts<R: Record>(
     client: Client,
     entries: Vec<Entry<R>>,
 ) -> Result<WindowState<R>, BulkError> {
-    let account_ids: HashSet<_> = iter_records(&entries).flat_map(R::iter_accounts).collect();
+    let mut account_ids: HashSet<_> = iter_records(&entries).flat_map(R::iter_accounts).collect();
+    let parent_ids = iter_records(&entries).filter_map(R::get_parent);
+    let parents = read_parents(&client, parent_ids, Consistency::Current).await?;
+    for state in parents.iter().filter_map(|parent| parent.state.as_ref()) {
+        account_ids.extend(state.legs.iter().flat_map(|leg| [leg.source, leg.payer]));
+        account_ids.extend(state.hold.and_then(|hold| hold.to));
+    }
     // In this order, the planner reads its temporary file sequentially.
     let mut account_ids = Vec::from_iter(account_ids);
     account_ids.sort_unstable();
     let answer = client.read_accounts(&account_ids, Consistency::Current).await?;
     let (block, accounts) = (answer.block, answer.accounts);
-    Ok(WindowState { entries, block, accounts, operations: Vec::new(), respellings: Vec::new() })
+    let (operations, respellings) = Default::default();
+    Ok(WindowState { entries, block, accounts, operations, respellings, parents })
+}
+
+/// Omits the payments that have no outcome.
+async fn read_parents(
+    client: &Client,
+    ids: impl Iterator<Item = PaymentId>,
+    consistency: Consistency,
+) -> Result<Vec<PaymentSettlements>, BulkError> {
+    let ids = Vec::from_iter(HashSet::from_iter(ids));
+    if ids.is_empty() {
+        return Ok(Vec::new());
+    }
+    Ok(client.read_settlements(&ids, consistency).await?.into_iter().flatten().collect())
 }
 
 async fn read_operations<R: Record>(
@@ -106,6 +129,9 @@ async fn read_operations<R: Record>(
 ) -> Result<WindowState<R>, BulkError> {
     let ids: Vec<_> = iter_records(&state.entries).map(R::get_operation_id).collect();
     state.operations = client.find_payments(&ids, Consistency::AtLeast(state.block)).await?;
+    let parent_ids = Vec::from_iter(state.parents.iter().map(|it| it.payment.operation.id));
+    let consistency = Consistency::AtLeast(state.block);
+    state.parents = read_parents(&client, parent_ids.into_iter(), consistency).await?;
     let valid_entries = state.entries.iter().filter(|entry| entry.record.is_ok());
     let mut new_entries = Vec::new();
     for (entry, stored) in valid_entries.zip(&state.operations) {

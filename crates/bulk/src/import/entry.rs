@@ -2,6 +2,7 @@
 
 use mergeledger_client::Asset;
 use mergeledger_schema::FieldError;
+use mergeledger_schema::response::describe_settlement_refusal;
 use mergeledger_types::{Refusal, RefusalReason};
 use smallvec::{SmallVec, smallvec};
 
@@ -37,24 +38,35 @@ impl<R: Record> Entry<R> {
         }
     }
 
-    /// Rejects a row that names a wrong account, so that its ID stays free for the corrected row.
+    /// Rejects a row that names a wrong account or payment, so that its ID stays free for the corrected row.
     pub fn set_prediction(&mut self, prediction: Prediction) {
         self.prediction = prediction;
-        let Prediction {
-            refusal: Some(Refusal { reason, account: Some(account) }),
-            is_stored: false,
-            ..
-        } = prediction
+        let Prediction { refusal: Some(Refusal { reason, account }), is_stored: false, .. } =
+            prediction
         else {
             return;
         };
-        let error = match reason {
-            RefusalReason::AccountNotFound => {
+        let create_error = |field| FieldError::new(field, describe_settlement_refusal(reason));
+        let error = match (reason, account) {
+            (RefusalReason::AccountNotFound, Some(account)) => {
                 FieldError::new("account", format!("{account} does not exist"))
             }
-            RefusalReason::AssetMismatch => {
+            (RefusalReason::AssetMismatch, Some(account)) => {
                 FieldError::new("asset", format!("account {account} has another asset"))
             }
+            (RefusalReason::AssetMismatch, None) => {
+                FieldError::new("asset", "differs from that of the settled payment or its payee")
+            }
+            (RefusalReason::InvalidExpiry, _) => {
+                FieldError::new("expires_at", "must be within the next 30 days")
+            }
+            (RefusalReason::PaymentNotFound, _) => FieldError::new(
+                "settled_payment_id",
+                "has no outcome; import a payment or hold before the file that settles it",
+            ),
+            (RefusalReason::PaymentNotSettleable, _) => create_error("settled_payment_id"),
+            (RefusalReason::InvalidLeg, _) => create_error("leg"),
+            (RefusalReason::InvalidPayee, _) => create_error("to"),
             _ => return,
         };
         self.record = Err(RowError::new(self.lines[0], error));

@@ -106,6 +106,10 @@ trait Record: Sized + Send + Sync + 'static {
     fn get_operation_id(&self) -> PaymentId;
     /// Returns `None` unless the operation's ID derives from the text of the column `id`.
     fn get_payment_body(&self) -> Option<&Body>;
+    /// Returns the payment that the record settles.
+    fn get_parent(&self) -> Option<PaymentId> {
+        None
+    }
     fn get_required_role(&self) -> Role;
     /// `stored` is what the ledger holds under the operation's ID.
     fn predict_outcome(&self, stored: Option<StoredOperation>, planner: &mut Planner)

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use mergeledger_client::{Asset, Client, SubmitResult};
-use mergeledger_schema::{FieldError, find_asset, parse_account_id, parse_amount, quote_text};
+use mergeledger_schema::request::parse_expiry;
+use mergeledger_schema::{
+    FieldError, OperationId, find_asset, parse_account_id, parse_amount, quote_text,
+};
 use mergeledger_types::{
-    AccountId, Body, BodyView, Leg, Operation, PaymentId, Role, StoredOperation, SupplyChange,
-    Sweep,
+    AccountId, AssetId, Body, BodyView, Hold, Leg, LegPortion, Operation, PaymentId, Role,
+    Settlement, SettlementAction, StoredOperation, SupplyChange, Sweep,
 };
 use smallvec::smallvec;
 
+use super::accounts::parse_boolean;
 use super::planner::{self, Planner, Prediction};
 use super::{InputFile, Record, Stage, Totals};
 use crate::rows::{InputRow, parse_payment_id};
@@ -24,9 +28,95 @@ const REFERENCE: usize = 7;
 const MEMO: usize = 8;
 const KEEP: usize = 9;
 const MAX_AMOUNT: usize = 10;
+const EXPIRES_IN_SECONDS: usize = 11;
+const EXPIRES_AT: usize = 12;
+const SETTLED_PAYMENT_ID: usize = 13;
+const LEG: usize = 14;
+const RELEASE_REMAINDER: usize = 15;
 
-/// A transfer, a mint, a burn or a sweep.
-pub(super) struct PaymentRecord(Operation);
+#[derive(Clone, Copy)]
+enum Kind {
+    Transfer,
+    Mint,
+    Burn,
+    Sweep,
+    Hold,
+    Capture,
+    Void,
+    Refund,
+}
+
+/// Each kind with its name, and the columns that it takes besides [`COMMON_COLUMNS`].
+const KINDS: [(Kind, &str, &[usize]); 8] = [
+    (Kind::Transfer, "transfer", &[FROM, TO, AMOUNT]),
+    (Kind::Mint, "mint", &[TO, AMOUNT]),
+    (Kind::Burn, "burn", &[FROM, AMOUNT]),
+    (Kind::Sweep, "sweep", &[FROM, TO, KEEP, MAX_AMOUNT]),
+    (Kind::Hold, "hold", &[FROM, TO, AMOUNT, EXPIRES_IN_SECONDS, EXPIRES_AT]),
+    (Kind::Capture, "capture", &[TO, AMOUNT, SETTLED_PAYMENT_ID, LEG, RELEASE_REMAINDER]),
+    (Kind::Void, "void", &[SETTLED_PAYMENT_ID]),
+    (Kind::Refund, "refund", &[AMOUNT, SETTLED_PAYMENT_ID, LEG]),
+];
+const COMMON_COLUMNS: [usize; 5] = [KIND, ASSET, CODE, REFERENCE, MEMO];
+
+/// Rejects a value in a column that the kind does not take.
+fn parse_kind(row: &InputRow) -> Result<Kind, FieldError> {
+    let text = row.get_text(KIND).unwrap_or("transfer");
+    let Some(&(kind, _, columns)) = KINDS.iter().find(|kind| text.eq_ignore_ascii_case(kind.1))
+    else {
+        let names = KINDS.map(|kind| kind.1).join(", ");
+        return Err(
+            row.create_error(KIND, format!("expected one of {names}, got {}", quote_text(text)))
+        );
+    };
+    let is_unexpected = |column: &usize| {
+        row.get_text(*column).is_some()
+            && !columns.contains(column)
+            && !COMMON_COLUMNS.contains(column)
+    };
+    match (KIND..PaymentRecord::COLUMNS.len()).find(is_unexpected) {
+        Some(column) => Err(row.create_error(column, "must be empty for this kind")),
+        None => Ok(kind),
+    }
+}
+
+/// The row's `id` is the settlement's key.
+fn parse_settlement(key: PaymentId, row: &InputRow, kind: Kind) -> Result<Settlement, FieldError> {
+    let parent = row.parse_required(SETTLED_PAYMENT_ID, OperationId::derive_payment_id)?;
+    let (leg_index, amount) = (row.parse_integer(LEG)?, row.parse_optional(AMOUNT, parse_amount)?);
+    let portion = LegPortion { leg_index, amount };
+    let action = match kind {
+        Kind::Capture => SettlementAction::Capture {
+            portion,
+            to: row.parse_optional(TO, parse_account_id)?,
+            release_remainder: row
+                .parse_optional(RELEASE_REMAINDER, parse_boolean)?
+                .unwrap_or(false),
+            extra_legs: Default::default(),
+        },
+        Kind::Void => SettlementAction::Void,
+        _ if leg_index.is_none() => SettlementAction::create_refund(amount),
+        _ => SettlementAction::Refund(vec![portion]),
+    };
+    Ok(Settlement {
+        code: row.parse_integer(CODE)?,
+        reference: row.parse_integer(REFERENCE)?,
+        memo: row.get_text(MEMO).unwrap_or_default().into(),
+        ..Settlement::new(parent, key, action)
+    })
+}
+
+/// Returns the amount that the row of `settlement` states, or 0.
+fn get_stated_amount(settlement: &Settlement) -> u64 {
+    match &settlement.action {
+        SettlementAction::Capture { portion, .. } => portion.amount.unwrap_or(0),
+        SettlementAction::Refund(portions) => portions.iter().filter_map(|it| it.amount).sum(),
+        SettlementAction::Void | SettlementAction::Expire => 0,
+    }
+}
+
+/// An operation of one of the [`KINDS`], and the asset of its first row.
+pub(super) struct PaymentRecord(Operation, AssetId);
 
 impl Record for PaymentRecord {
     type Key = PaymentId;
@@ -42,6 +132,11 @@ impl Record for PaymentRecord {
         "memo",
         "keep",
         "max_amount",
+        "expires_in_seconds",
+        "expires_at",
+        "settled_payment_id",
+        "leg",
+        "release_remainder",
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "amount", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "amount";
@@ -56,45 +151,51 @@ impl Record for PaymentRecord {
 
     fn parse_row(id: PaymentId, row: &InputRow, assets: &[Asset]) -> Result<Self, FieldError> {
         let parse_account = |column| row.parse_required(column, parse_account_id);
-        let kind = row.get_text(KIND).unwrap_or("transfer");
-        let is_kind = |name| kind.eq_ignore_ascii_case(name);
-        let require_empty = |column| match row.get_text(column) {
-            Some(_) => Err(row.create_error(column, "must be empty for this kind")),
-            None => Ok(()),
-        };
-        let amount = if is_kind("sweep") {
-            require_empty(AMOUNT).map(|()| 0)?
-        } else {
-            require_empty(KEEP).and(require_empty(MAX_AMOUNT))?;
-            row.parse_required(AMOUNT, parse_amount)?
-        };
+        let (kind, parse_amount) = (parse_kind(row)?, || row.parse_required(AMOUNT, parse_amount));
+        // The amount's error comes first, because a split number also shifts the later columns.
+        if row.get_text(AMOUNT).is_some() {
+            parse_amount()?;
+        }
         let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
         let code = row.parse_integer(CODE)?.unwrap_or(0);
         let reference = row.parse_integer(REFERENCE)?.unwrap_or(0);
         let memo = row.get_text(MEMO).unwrap_or_default().into();
-        let parse_change = |column, unused_column, memo| -> Result<_, FieldError> {
-            let account = require_empty(unused_column).and(parse_account(column))?;
+        let parse_change = |column, memo| -> Result<_, FieldError> {
+            let (amount, account) = (parse_amount()?, parse_account(column)?);
             Ok(SupplyChange { account, amount, asset, code, reference, memo })
         };
-        let body = if is_kind("transfer") {
-            let leg = Leg { from: parse_account(FROM)?, to: parse_account(TO)?, amount, asset };
-            Body::Transfer { legs: smallvec![leg], code, reference, memo }
-        } else if is_kind("mint") {
-            Body::Mint(parse_change(TO, FROM, memo)?)
-        } else if is_kind("burn") {
-            Body::Burn(parse_change(FROM, TO, memo)?)
-        } else if is_kind("sweep") {
-            let (from, to) = (parse_account(FROM)?, parse_account(TO)?);
-            let (keep, max_amount) =
-                (row.parse_integer(KEEP)?.unwrap_or(0), row.parse_integer(MAX_AMOUNT)?);
-            Body::Sweep(Sweep { from, to, asset, keep, max_amount, code, reference, memo })
-        } else {
-            let message =
-                format!("expected transfer, mint, burn or sweep, got {}", quote_text(kind));
-            return Err(row.create_error(KIND, message));
+        let body = match kind {
+            Kind::Transfer => {
+                let (amount, from, to) =
+                    (parse_amount()?, parse_account(FROM)?, parse_account(TO)?);
+                let legs = smallvec![Leg { from, to, amount, asset }];
+                Body::Transfer { legs, code, reference, memo }
+            }
+            Kind::Mint => Body::Mint(parse_change(TO, memo)?),
+            Kind::Burn => Body::Burn(parse_change(FROM, memo)?),
+            Kind::Sweep => {
+                let (from, to) = (parse_account(FROM)?, parse_account(TO)?);
+                let (keep, max_amount) =
+                    (row.parse_integer(KEEP)?.unwrap_or(0), row.parse_integer(MAX_AMOUNT)?);
+                Body::Sweep(Sweep { from, to, asset, keep, max_amount, code, reference, memo })
+            }
+            Kind::Hold => {
+                let (amount, from) = (parse_amount()?, parse_account(FROM)?);
+                let to = row.parse_optional(TO, parse_account_id)?;
+                let seconds = row.parse_integer(EXPIRES_IN_SECONDS)?;
+                let expiry = parse_expiry(seconds, row.get_text(EXPIRES_AT))?;
+                Body::Hold(Hold { from, to, amount, asset, expiry, code, reference, memo })
+            }
+            Kind::Capture | Kind::Void | Kind::Refund => {
+                Body::Settlement(Box::new(parse_settlement(id, row, kind)?))
+            }
         };
-        body.validate()?;
-        Ok(Self(Operation { id, body }))
+        let operation = match body {
+            Body::Settlement(settlement) => settlement.into_operation(),
+            body => Operation { id, body },
+        };
+        operation.validate()?;
+        Ok(Self(operation, asset))
     }
 
     fn append_row(&mut self, next: Self) -> Result<(), FieldError> {
@@ -148,7 +249,10 @@ impl Record for PaymentRecord {
             Body::Burn(change) => {
                 totals.count_row(change.asset).burned.0 += u128::from(change.amount)
             }
-            Body::Sweep(sweep) => _ = totals.count_row(sweep.asset),
+            Body::Sweep(_) | Body::Hold(_) => _ = totals.count_row(self.1),
+            Body::Settlement(settlement) => {
+                totals.count_row(self.1).transferred.0 += u128::from(get_stated_amount(settlement))
+            }
             _ => unreachable!("a payments file has no other kind"),
         }
     }
@@ -156,6 +260,8 @@ impl Record for PaymentRecord {
     fn sum_amounts(&self) -> i128 {
         match &self.0.body {
             Body::Mint(change) | Body::Burn(change) => change.amount.into(),
+            Body::Hold(hold) => hold.amount.into(),
+            Body::Settlement(settlement) => get_stated_amount(settlement).into(),
             body => BodyView::from(body).get_legs().iter().map(|leg| i128::from(leg.amount)).sum(),
         }
     }
@@ -169,7 +275,11 @@ impl Record for PaymentRecord {
     }
 
     fn get_payment_body(&self) -> Option<&Body> {
-        Some(&self.0.body)
+        self.get_parent().is_none().then_some(&self.0.body)
+    }
+
+    fn get_parent(&self) -> Option<PaymentId> {
+        BodyView::from(&self.0.body).get_settlement().map(|settlement| settlement.parent)
     }
 
     fn get_required_role(&self) -> Role {
@@ -181,9 +291,20 @@ impl Record for PaymentRecord {
         stored: Option<StoredOperation>,
         planner: &mut Planner,
     ) -> Prediction {
-        match stored {
-            Some(stored) => Prediction::from_stored(stored.outcome, stored.operation == self.0),
-            None => planner.plan_payment(&self.0.body),
+        match (stored, &self.0.body) {
+            (Some(stored), body) => {
+                let is_repeat = stored.to_view().body.is_same_request(body.into());
+                Prediction::from_stored(stored.outcome, is_repeat)
+            }
+            (None, Body::Settlement(settlement)) => {
+                let mut prediction = planner.plan_settlement(settlement, self.1);
+                // A plan can only store the accounts that a row names.
+                if let Some(refusal) = &mut prediction.refusal {
+                    refusal.account.take_if(|id| self.iter_accounts().all(|named| named != *id));
+                }
+                prediction
+            }
+            (None, body) => planner.plan_payment(body),
         }
     }
 

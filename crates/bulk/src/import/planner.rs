@@ -8,19 +8,22 @@
 //! failing, and the stages of both runs can be in flight together.
 
 mod periods;
+mod settlements;
 
 use foldhash::HashMap;
 use mergeledger_types::{
-    Account, AccountId, AssetId, BlockNumber, Body, MAX_AMOUNT, Outcome, Posting, Refusal,
-    RefusalReason, StoredOperation, Sweep, iter_postings,
+    Account, AccountId, AssetId, BlockNumber, Body, HeldChange, Leg, MAX_AMOUNT, Outcome,
+    PaymentId, Posting, Refusal, RefusalReason, SettlementAction, StoredOperation, Sweep,
+    iter_postings,
 };
 use smallvec::SmallVec;
 
 use self::periods::{PeriodPlan, PeriodProjection, create_period_plans};
+use self::settlements::ParentPlan;
 use super::spill_map::SpillMap;
 use crate::BulkError;
 
-/// The most projections in memory. Their hash table then has 50 MiB.
+/// The most projections in memory. Their hash table then has 66 MiB.
 const MAX_PROJECTION_COUNT: usize = 1_500_000;
 
 const DEBIT: usize = 0;
@@ -55,27 +58,32 @@ pub(super) struct Planner {
     /// Whether the ledger's rules net a payment's legs against floors and ceilings.
     is_netted: bool,
     /// The accounts that earlier windows change. A later read may include any of those changes.
-    projections: SpillMap<[u8; 16]>,
+    projections: SpillMap<[u8; 24]>,
     /// For those of these accounts that have a daily or monthly limit.
     period_projections: SpillMap<[u8; 32]>,
     accounts: HashMap<AccountId, AccountPlan>,
+    /// The states of the payments that earlier windows settle, as JSON.
+    parent_projections: SpillMap<Vec<u8>>,
+    parents: HashMap<PaymentId, ParentPlan>,
 }
 
 /// An account's balance at `block`, plus the planned windows' rows that were undecided then.
 #[derive(Clone, Copy)]
 struct Projection {
     balance: i64,
+    held: u64,
     block: BlockNumber,
 }
 
 impl Projection {
-    fn encode_bytes(self) -> [u8; 16] {
-        (u128::from(self.block.0) << 64 | u128::from(self.balance as u64)).to_le_bytes()
+    fn encode_bytes(self) -> [u8; 24] {
+        let words = [self.balance as u64, self.held, self.block.0];
+        words.map(u64::to_le_bytes).as_flattened().try_into().expect("three words have 24 bytes")
     }
 
-    fn decode_bytes(bytes: [u8; 16]) -> Self {
-        let bits = u128::from_le_bytes(bytes);
-        Self { balance: bits as i64, block: BlockNumber((bits >> 64) as u64) }
+    fn decode_bytes(bytes: [u8; 24]) -> Self {
+        let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+        Self { balance: get_word(0) as i64, held: get_word(1), block: BlockNumber(get_word(2)) }
     }
 }
 
@@ -116,6 +124,13 @@ struct SidePlan {
     refusal_end: u32,
 }
 
+/// The first stage that a row may get, by its outcome.
+#[derive(Clone, Copy, Default)]
+struct MinStages {
+    commit: u32,
+    refusal: u32,
+}
+
 /// A payment's amounts on one account, by side.
 struct Delta {
     account: AccountId,
@@ -127,7 +142,9 @@ impl Planner {
     pub fn new(is_netted: bool) -> Self {
         let projections = SpillMap::new(MAX_PROJECTION_COUNT);
         let period_projections = SpillMap::new(MAX_PROJECTION_COUNT / 2);
-        Self { is_netted, projections, period_projections, accounts: HashMap::default() }
+        let parent_projections = SpillMap::new(MAX_PROJECTION_COUNT / 16);
+        let (accounts, parents) = Default::default();
+        Self { is_netted, projections, period_projections, accounts, parent_projections, parents }
     }
 
     /// Starts again at stage 0, because a window is submitted after all earlier ones.
@@ -145,7 +162,7 @@ impl Planner {
                 let balance =
                     floor.wrapping_add_unsigned(held).wrapping_add_unsigned(sides[DEBIT].margin);
                 self.projections
-                    .insert_value(id.0, Projection { balance, block }.encode_bytes())?;
+                    .insert_value(id.0, Projection { balance, held, block }.encode_bytes())?;
                 if sides.iter().any(|side| side.period.has_limit()) {
                     let projection =
                         PeriodProjection::new(day, sides.each_ref().map(|side| &side.period));
@@ -155,11 +172,12 @@ impl Planner {
         }
         stored_operations.try_for_each(|stored| self.project_stored_operation(stored))?;
         for account @ Account { id, asset, balance, held, limits, period_usage, .. } in accounts {
-            let Projection { balance, block } = self
+            let Projection { balance, held, block } = self
                 .projections
                 .find_value(id.0)?
-                .map_or(Projection { balance, block }, Projection::decode_bytes);
+                .map_or(Projection { balance, held, block }, Projection::decode_bytes);
             // Other callers may have changed the limits since an earlier window read them.
+            let held = held.min(limits.ceiling.abs_diff(limits.floor));
             let min_balance = limits.floor.wrapping_add_unsigned(held);
             let balance = balance.clamp(min_balance, limits.ceiling);
             let create_side = |is_frozen, cap: Option<u64>, bound| {
@@ -192,6 +210,16 @@ impl Planner {
     /// Adds a row that another run has committed to the projections that were read before it.
     fn project_stored_operation(&mut self, stored: &StoredOperation) -> Result<(), BulkError> {
         let Outcome::Committed { block, .. } = stored.outcome else { return Ok(()) };
+        if let Some(HeldChange { account, placed, captured, released, .. }) =
+            stored.to_view().get_held_change()
+            && let Some(mut projection) =
+                self.projections.find_value(account.0)?.map(Projection::decode_bytes)
+            && projection.block < block
+        {
+            projection.held =
+                projection.held.saturating_add(placed).saturating_sub(captured + released);
+            self.projections.insert_value(account.0, projection.encode_bytes())?;
+        }
         let mut counted_sides = SmallVec::<[_; 4]>::new();
         for Posting { account, amount, counts_for_periods, .. } in stored.to_view().iter_postings()
         {
@@ -227,7 +255,8 @@ impl Planner {
     pub fn plan_payment(&mut self, body: &Body) -> Prediction {
         match body {
             Body::Sweep(sweep) => self.plan_sweep(sweep),
-            body => self.plan_exact_payment(body),
+            Body::Hold(hold) => self.plan_hold(hold),
+            body => self.plan_deltas(&collect_deltas(body), MinStages::default()),
         }
     }
 
@@ -253,14 +282,7 @@ impl Planner {
         let mut stage = sides.map(get_end).max().unwrap_or(0);
         self.delay_accounts(accounts, stage);
         if amount > 0 {
-            // A sweep neither needs nor uses the remainder of a period.
-            let periods = [(sweep.from, DEBIT), (sweep.to, CREDIT)].map(|(id, side)| {
-                (id, side, std::mem::take(&mut self.get_plan(id).sides[side].period))
-            });
-            stage = self.plan_exact_payment(&sweep.to_leg(amount).into()).stage;
-            for (id, side, period) in periods {
-                self.get_plan(id).sides[side].period = period;
-            }
+            stage = self.plan_exempt_legs(&[sweep.to_leg(amount)], MinStages::default()).stage;
         }
         self.delay_accounts(accounts, stage + 1);
         Prediction { stage, ..Prediction::default() }
@@ -275,17 +297,33 @@ impl Planner {
         }
     }
 
-    fn plan_exact_payment(&mut self, body: &Body) -> Prediction {
-        let deltas = collect_deltas(body);
+    /// A sweep or a refund neither needs nor uses the allowance of a period.
+    fn plan_exempt_legs(&mut self, legs: &[Leg], min_stages: MinStages) -> Prediction {
+        let deltas = collect_deltas(&Body::create_transfer(legs.iter().copied()));
+        let take_periods =
+            |delta| self.get_sides(delta).each_mut().map(|side| std::mem::take(&mut side.period));
+        let periods = Vec::from_iter(deltas.iter().map(take_periods));
+        let prediction = self.plan_deltas(&deltas, min_stages);
+        for (delta, periods) in deltas.iter().zip(periods) {
+            let [debits, credits] = self.get_sides(delta);
+            [debits.period, credits.period] = periods;
+        }
+        prediction
+    }
+
+    fn plan_deltas(&mut self, deltas: &[Delta], min_stages: MinStages) -> Prediction {
         if let Some(refusal) = deltas.iter().find_map(|delta| self.check_account(delta)) {
             return Prediction { refusal: Some(refusal), ..Prediction::default() };
         }
         if let Some(refusal) = deltas.iter().find_map(|delta| self.check_limits(delta)) {
-            let stage = self.schedule_refusal(&deltas);
+            let stage = self.schedule_refusal(deltas, min_stages.refusal);
             return Prediction { stage, refusal: Some(refusal), is_stored: false };
         }
-        let stage = deltas.iter().map(|delta| self.reserve_amounts(delta)).max().unwrap_or(0);
-        for delta in &deltas {
+        let stage = deltas
+            .iter()
+            .map(|delta| self.reserve_amounts(delta))
+            .fold(min_stages.commit, u32::max);
+        for delta in deltas {
             for (plan, gross) in self.get_sides(delta).iter_mut().zip(delta.gross) {
                 plan.commit_end = plan.commit_end.max(if gross > 0 { stage + 1 } else { 0 });
             }
@@ -295,8 +333,8 @@ impl Planner {
 
     /// Returns the first stage in which each limit passes or fails for `deltas` as in file order,
     /// and makes the later rows that would change one wait for that stage.
-    fn schedule_refusal(&mut self, deltas: &[Delta]) -> u32 {
-        let stage = deltas.iter().map(|delta| self.hold_limits(delta)).max().unwrap_or(0);
+    fn schedule_refusal(&mut self, deltas: &[Delta], min_stage: u32) -> u32 {
+        let stage = deltas.iter().map(|delta| self.hold_limits(delta)).fold(min_stage, u32::max);
         let extend_end = |end: &mut u32| *end = (*end).max(stage + 1);
         for delta in deltas {
             let amounts = delta.compute_margin_amounts(self.is_netted);
@@ -469,12 +507,19 @@ impl Delta {
     }
 }
 
+/// For a settlement, it yields only the payee that the request names.
 pub(super) fn iter_accounts(body: &Body) -> impl Iterator<Item = AccountId> + use<> {
-    let deltas = match body {
-        Body::Sweep(sweep) => collect_deltas(&sweep.to_leg(1).into()),
-        body => collect_deltas(body),
+    let list_accounts = |body: &Body| collect_deltas(body).iter().map(|it| it.account).collect();
+    let accounts: SmallVec<[AccountId; 4]> = match body {
+        Body::Sweep(sweep) => list_accounts(&sweep.to_leg(1).into()),
+        Body::Hold(hold) => [hold.from].into_iter().collect(),
+        Body::Settlement(settlement) => match settlement.action {
+            SettlementAction::Capture { to, .. } => to.into_iter().collect(),
+            _ => SmallVec::new(),
+        },
+        body => list_accounts(body),
     };
-    deltas.into_iter().map(|delta| delta.account)
+    accounts.into_iter()
 }
 
 /// Sorts by account, because a refusal names the lowest account that fails.

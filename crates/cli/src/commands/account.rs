@@ -195,10 +195,11 @@ async fn print_accounts(
     Ok(ExitStatus::Success)
 }
 
-fn create_table(client: &Client, answer: &AccountsAtBlock) -> Table<8> {
+fn create_table(client: &Client, answer: &AccountsAtBlock) -> Table<9> {
     let mut table = Table::new([
         "ID",
         "BALANCE",
+        "HELD",
         "FLOOR",
         "CEILING",
         "DEBIT CAP",
@@ -219,6 +220,7 @@ fn create_table(client: &Client, answer: &AccountsAtBlock) -> Table<8> {
         table.add_row([
             &account.id,
             &format_amount(client, account.balance.into(), account.asset),
+            &format_limit((account.held > 0).then_some(account.held.into())),
             &limits.floor,
             &format_limit((limits.ceiling != i64::MAX).then_some(limits.ceiling.into())),
             &format_limit(limits.debit_cap_per_block.map(i128::from)),

@@ -16,8 +16,8 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
 
-const STATEMENT_COLUMNS: &str =
-    "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,reference,balance,memo";
+const STATEMENT_COLUMNS: &str = "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,\
+                                 reference,balance,settlement_type,settled_payment_id,memo";
 const IDENTIFIER_COLUMNS: [&str; 2] = ["counterparty", "reference"];
 /// A spreadsheet rounds a longer number.
 const MAX_SPREADSHEET_DIGIT_COUNT: usize = 15;

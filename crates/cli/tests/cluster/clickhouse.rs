@@ -7,6 +7,7 @@ use std::process::Command;
 use mergeledger_client::Profile;
 
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
+use crate::holds::{assert_checkout_entries, run_checkout};
 use crate::http_client::HttpClient;
 use crate::indexer::{assert_statement_amounts, mint_amount};
 use crate::statements::{assert_index_covers_history, assert_index_survives_restarts};
@@ -74,6 +75,14 @@ impl<'a> IndexProcesses<'a> {
         request.send(sql)?.body_mut().read_to_string()
     }
 
+    /// The audit at a start writes a block again if the server's hash of its rows differs.
+    fn assert_restart_inserts_nothing(&mut self) {
+        let sql = "SELECT max(max_block_number) FROM system.parts WHERE table = 'entries'";
+        let insert_count = self.send_statement(sql).unwrap();
+        self.restart_indexer();
+        assert_eq!(self.send_statement(sql).unwrap(), insert_count);
+    }
+
     fn delete_rows(&self, table: &str, condition: &str) {
         self.send_statement(&format!("ALTER TABLE mergeledger.{table} DELETE WHERE {condition}"))
             .unwrap();
@@ -127,16 +136,21 @@ fn indexer_added_later_answers_for_all_history() {
     let mut processes = None;
     assert_index_covers_history(&cluster, || processes = Some(IndexProcesses::start(&cluster)));
 
-    // The audit at a start writes a block again if the server's hash of its rows differs.
     let mut processes = processes.unwrap();
-    let sql = "SELECT max(max_block_number) FROM system.parts WHERE table = 'entries'";
-    let insert_count = processes.send_statement(sql).unwrap();
-    processes.restart_indexer();
-    assert_eq!(processes.send_statement(sql).unwrap(), insert_count);
+    processes.assert_restart_inserts_nothing();
 
     let output = processes.create_indexer_command("mistyped").output().unwrap();
     let message = get_stderr(&output);
     assert!(message.contains("password") && !message.contains("mistyped"), "{message}");
+}
+
+#[test]
+#[ignore = "needs the variables from scripts/unpack-clickhouse"]
+fn entries_of_settlements_name_their_payments() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let mut processes = IndexProcesses::start(&cluster);
+    assert_checkout_entries(&cluster, &run_checkout(&cluster));
+    processes.assert_restart_inserts_nothing();
 }
 
 #[test]

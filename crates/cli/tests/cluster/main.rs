@@ -18,6 +18,7 @@ mod first_day;
 mod gateway;
 mod gateway_process;
 mod harness;
+mod holds;
 mod hot_accounts;
 mod http_client;
 mod import_checks;

@@ -174,10 +174,11 @@ pub fn assert_index_covers_history(cluster: &TestCluster, start_indexer: impl Fn
     let command = format!("account statement 1 --from-block {burn_block} --to-block {burn_block}");
     let [burn_time, burn_id] = ["timestamp", "uuid"].map(|field| burn[field].as_str().unwrap());
     let expected_statement = format!(
-        "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,reference,balance,memo\n\
-         opening_balance,{},,,,,,1,,,69,\n\
-         burn,{burn_block},{burn_time},{burn_id},0,,-4,1,0,0,,\n\
-         closing_balance,{burn_block},,,,,,1,,,65,\n",
+        "type,block,timestamp,payment_id,leg,counterparty,amount,asset,code,reference,balance,\
+         settlement_type,settled_payment_id,memo\n\
+         opening_balance,{},,,,,,1,,,69,,,\n\
+         burn,{burn_block},{burn_time},{burn_id},0,,-4,1,0,0,,,,\n\
+         closing_balance,{burn_block},,,,,,1,,,65,,,\n",
         burn_block - 1
     );
     assert_eq!(

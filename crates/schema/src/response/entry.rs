@@ -33,6 +33,12 @@ pub struct EntryResponse {
     /// Absent if empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memo: Option<String>,
+    /// `capture` or `refund`, if the transfer is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settlement_type: Option<&'static str>,
+    /// The UUID of the hold or payment that it settles.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled_payment_id: Option<String>,
 }
 
 impl From<&Entry> for EntryResponse {
@@ -54,6 +60,8 @@ impl From<&Entry> for EntryResponse {
             code: entry.code,
             reference: Decimal(entry.reference),
             memo: (!entry.memo.is_empty()).then(|| entry.memo.to_string()),
+            settlement_type: entry.kind.get_settlement_type(),
+            settled_payment_id: entry.settled_payment_id.map(|id| id.to_string()),
         }
     }
 }

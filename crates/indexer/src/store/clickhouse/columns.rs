@@ -4,7 +4,8 @@ const COMMON_COLUMNS: &str =
     "block UInt64, row_index UInt32, timestamp_micros UInt64, payment_id FixedString(16)";
 const SAMPLE_COLUMNS: &str = "key FixedString(16), block UInt64, row_index UInt32";
 const ENTRY_COLUMNS: &str = "leg_index UInt8, amount Int64, asset UInt32, \
-    counterparty Nullable(UInt64), code UInt16, reference FixedString(16), kind UInt8, memo String";
+    counterparty Nullable(UInt64), code UInt16, reference FixedString(16), kind UInt8, memo String, \
+    settled_payment_id Nullable(FixedString(16))";
 /// `previous_block` is the preceding non-empty block, or 0. Only 0.3.0 reads the counts.
 const SIZE_COLUMNS: &str = "block UInt64, previous_block UInt64, entry_count UInt64, \
     reference_count UInt64, checksum UInt64";

@@ -58,7 +58,7 @@ implement_for_structs! {
     ReferenceRow { reference, position, timestamp_micros, payment_id }
     Entry {
         account, position, timestamp_micros, payment_id, leg_index, amount, asset, counterparty, code,
-        reference, kind, memo
+        reference, kind, memo, settled_payment_id
     }
 }
 

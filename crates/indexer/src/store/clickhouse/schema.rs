@@ -25,10 +25,11 @@ pub(super) const TABLE_KEYS: [(&str, &str); 6] = [
 ];
 
 /// The tables of earlier releases lack these.
-const ADDED_COLUMNS: [(&str, &str, &str); 3] = [
+const ADDED_COLUMNS: [(&str, &str, &str); 4] = [
     ("block_sizes", "checksum", "UInt64"),
     ("entries", "kind", "UInt8"),
     ("entries", "memo", "String"),
+    ("entries", "settled_payment_id", "Nullable(FixedString(16))"),
 ];
 
 pub(super) fn format_engine(key: &str) -> String {

@@ -34,6 +34,7 @@ const SCHEMA: &str = "
         payment_id BLOB NOT NULL, leg_index INTEGER NOT NULL, amount INTEGER NOT NULL,
         asset INTEGER NOT NULL, counterparty INTEGER, code INTEGER NOT NULL, reference BLOB,
         running_sum INTEGER NOT NULL, kind INTEGER NOT NULL, memo TEXT NOT NULL,
+        settled_payment_id BLOB,
         PRIMARY KEY (account, block, row_index)
     ) WITHOUT ROWID;
     CREATE TABLE payment_references (
@@ -45,7 +46,8 @@ const SCHEMA: &str = "
 /// Schema version 1 lacks these.
 const ADDED_COLUMNS: &str = "
     ALTER TABLE entries ADD COLUMN kind INTEGER DEFAULT 0;
-    ALTER TABLE entries ADD COLUMN memo TEXT DEFAULT '';";
+    ALTER TABLE entries ADD COLUMN memo TEXT DEFAULT '';
+    ALTER TABLE entries ADD COLUMN settled_payment_id BLOB;";
 
 /// The files of earlier releases lack these.
 const ADDED_TABLES: &str = "
@@ -299,7 +301,10 @@ fn find_changed_table(connection: &Connection) -> Result<Option<&'static str>, S
     let expected = Connection::open_in_memory()?;
     expected.execute_batch(&[SCHEMA, ADDED_TABLES].concat())?;
     if version == 1 {
-        expected.execute_batch("ALTER TABLE entries DROP kind; ALTER TABLE entries DROP memo")?;
+        expected.execute_batch(
+            "ALTER TABLE entries DROP kind; ALTER TABLE entries DROP memo; \
+ ALTER TABLE entries DROP settled_payment_id",
+        )?;
     }
     let sql = "SELECT group_concat(concat_ws(' ', name, type, pk)) FROM pragma_table_info(?)";
     for table in TABLE_NAMES.into_iter().chain(["checksums", "owner"]) {

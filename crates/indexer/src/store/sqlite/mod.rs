@@ -178,6 +178,7 @@ fn decode_entry(row: &Row) -> rusqlite::Result<Entry> {
         kind: EntryKind::from_discriminant(kind)
             .ok_or(rusqlite::Error::IntegralValueOutOfRange(12, kind.into()))?,
         memo: row.get(13)?,
+        settled_payment_id: row.get::<_, Option<i128>>(14)?.map(|id| PaymentId(id as u128)),
     })
 }
 
@@ -207,7 +208,7 @@ fn insert_entries(
     source: &EntrySource,
 ) -> rusqlite::Result<()> {
     sort_entry_keys(keys);
-    let sql = "REPLACE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+    let sql = "REPLACE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let mut statement = connection.prepare_cached(sql)?;
     for group in keys.chunk_by(|left, right| left.account == right.account) {
         let preceding_block = source.get_position(&group[0]).block.saturating_sub(1);
@@ -229,6 +230,7 @@ fn insert_entries(
                 running_sum,
                 entry.kind as u8,
                 entry.memo,
+                entry.settled_payment_id.map(|id| id.0 as i128),
             ])?;
         }
     }
