@@ -15,8 +15,11 @@ use crate::flow::NodeProgress;
 use crate::status::NodeStatus;
 use crate::trace::BlockTrace;
 
-/// The most accounts or payment IDs in one `ReadAccounts`, `FindPayments` or `ReadSettlements` request.
+/// The most accounts or payment IDs in one `ReadAccounts` or `FindPayments` request.
 pub const MAX_READ_KEY_COUNT: usize = 1 << 14;
+
+/// The most IDs in one `ReadSettlements` request. Each payment can have 1,000 committed settlements.
+pub const MAX_SETTLEMENT_READ_ID_COUNT: usize = 32;
 
 /// A node releases a pin that no request has used for this long.
 pub const PIN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);

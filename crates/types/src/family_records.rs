@@ -66,15 +66,11 @@ impl<'a> FamilyRecords<'a> {
         Some(record.body.get_settlement()?.compute_next_state(legs))
     }
 
-    /// Returns the state of the parent of `settlement`. It is exact if `open_hold` is, and if the
-    /// records include the parent's and its family's from after the settlement's `parent_state`.
-    pub fn find_parent_state(
-        &self,
-        settlement: &Settlement,
-        open_hold: Option<ParentState>,
-    ) -> Result<ParentState, RefusalReason> {
+    /// Returns the state of the parent of `settlement`. The parent must not be an open hold, and the
+    /// records must include its own and its family's from after the settlement's `parent_state`.
+    pub fn find_parent_state(&self, settlement: &Settlement) -> Result<ParentState, RefusalReason> {
         let parent = settlement.parent;
-        let states = [settlement.parent_state.clone(), self.find_settled_state(parent), open_hold];
+        let states = [settlement.parent_state.clone(), self.find_settled_state(parent)];
         if let Some(state) = states.into_iter().flatten().max_by_key(|it| it.settlement_count) {
             return Ok(state);
         }

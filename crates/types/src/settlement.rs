@@ -135,7 +135,11 @@ impl Settlement {
     }
 
     pub(crate) fn validate(&self) -> Result<(), InvalidOperation> {
+        let legacy_leg_count = self.legacy.as_ref().map_or(0, |legacy| legacy.legs.len());
         match &self.action {
+            _ if legacy_leg_count > MAX_LEG_COUNT => {
+                Err(InvalidOperation::LegCount(legacy_leg_count))
+            }
             _ if self.parent_state.is_some() => Err(InvalidOperation::Internal),
             SettlementAction::Expire => Err(InvalidOperation::Internal),
             SettlementAction::Void => Ok(()),

@@ -188,7 +188,7 @@ fn newest_state_is_found_in_any_order_of_records() {
     let request = Settlement::new(PARENT, PaymentId(9), SettlementAction::create_refund(None));
     let stale = Settlement { parent_state: Some(initial_state.clone()), ..request.clone() };
     let find_state = |records: &[StoredOperation], settlement| {
-        FamilyRecords::new(records).find_parent_state(settlement, None)
+        FamilyRecords::new(records).find_parent_state(settlement)
     };
     assert_eq!(find_state(&[], &request), Err(PaymentNotFound));
     assert_eq!(find_state(&records[..1], &request), Ok(initial_state));
@@ -241,10 +241,13 @@ fn caller_can_neither_take_a_settlements_id_nor_set_the_ledgers_fields() {
     let valid = void.clone().into_operation();
     assert_ne!(valid.id, PARENT.derive_expiry_id());
     let with_state = Settlement { parent_state: Some(create_hold_state(None)), ..void.clone() };
+    let legacy = Some(Box::new(LegacyState { legs: vec![(AccountId(7), 1); 17] }));
+    let with_legacy = Settlement { legacy, ..void.clone() };
     let long_hold = Hold::new(AccountId(7), 1, ASSET, Expiry::AfterSeconds(MAX_HOLD_SECONDS + 1));
     let cases = [
         (Operation { body: Body::Cancel, ..valid.clone() }, InvalidOperation::ReservedId),
         (Operation { id: PARENT, ..valid.clone() }, InvalidOperation::SettlementId),
+        (with_legacy.into_operation(), InvalidOperation::LegCount(17)),
         (with_state.into_operation(), InvalidOperation::Internal),
         (with_action(SettlementAction::Expire), InvalidOperation::Internal),
         (with_action(SettlementAction::create_refund(Some(0))), InvalidOperation::Amount(0)),

@@ -3,14 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use mergeledger_protocol::client::{Answer, BlockSelector, Query};
+use mergeledger_protocol::client::{Answer, BlockSelector, MAX_SETTLEMENT_READ_ID_COUNT, Query};
 use mergeledger_types::{BlockNumber, ParentState, PaymentId, PaymentSettlements, ShardId};
 
 use crate::legacy_settlements::add_legacy_settlements;
 use crate::{Client, ClientError, Consistency};
-
-/// Each payment of an answer can have 1,000 settlements.
-const MAX_QUERY_ID_COUNT: usize = 32;
 
 impl Client {
     /// Like [`Self::find_payments`], but also returns each payment's settlements, its remainders
@@ -66,7 +63,7 @@ impl Client {
         convert: fn(PaymentSettlements) -> Option<T>,
     ) -> Result<Vec<Option<T>>, ClientError> {
         let mut values = Vec::with_capacity(ids.len());
-        for chunk in ids.chunks(MAX_QUERY_ID_COUNT) {
+        for chunk in ids.chunks(MAX_SETTLEMENT_READ_ID_COUNT) {
             let query = Query::ReadSettlements(chunk.to_vec());
             let answer = self.send_query(None, shard, BlockSelector::AtLeast(block), query).await?;
             let Answer::Settlements(mut payments) = answer else {

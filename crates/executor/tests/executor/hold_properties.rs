@@ -263,7 +263,7 @@ proptest! {
                 let mut stored = Vec::from_iter(ids.filter_map(|(position, id)| Some((position, row.history.get(&id)?.clone()))));
                 stored.retain(|hit| hit.1.outcome.get_block() == previous_block);
                 let records = FamilyRecords::new(row.history.values().filter(|it| it.outcome.get_block() <= previous_block));
-                replica.stage_block(started, &stored, &|settlement| records.find_parent_state(settlement, None));
+                replica.stage_block(started, &stored, &|settlement| records.find_parent_state(settlement));
                 for (step, outboxes) in report.outboxes.iter().enumerate() {
                     match replica.advance_block(&collect_inbox(outboxes, shard)).unwrap() {
                         Progress::Send(outbox) => assert_eq!(outbox, report.outboxes[step + 1][shard]),

@@ -169,7 +169,7 @@ impl Row {
     pub fn execute_block(&mut self, operations: &[Operation]) -> BlockReport {
         let inputs = self.build_inputs(operations);
         let records = LazyCell::new(|| FamilyRecords::new(self.history.values()));
-        let find_state = |settlement: &Settlement| records.find_parent_state(settlement, None);
+        let find_state = |settlement: &Settlement| records.find_parent_state(settlement);
         let first_outboxes = self
             .ledgers
             .iter_mut()

@@ -88,3 +88,43 @@ pub(super) fn report_duplicates(
         tracing::error!(%shard, %id, %first_block, %block, "a writer's search of history missed this ID");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_storage::{HistoryOptions, MemoryDisk, Store};
+    use mergeledger_types::{
+        AccountId, ActorId, AssetId, Expiry, Hold, Operation, ParentState, RecordView, Settlement,
+        SettlementAction,
+    };
+
+    use super::*;
+
+    /// Block N has the capture with key N, whose state counts `counts[N - 1]` earlier commits.
+    fn find_conflicting_blocks(counts: &[u32]) -> Vec<u64> {
+        let store = Store::new(Arc::new(MemoryDisk::new(0)), HistoryOptions::default());
+        let (store, _) = store.open_shard(ShardId(0)).unwrap();
+        let hold = Hold::new(AccountId(1), 100, AssetId(1), Expiry::AfterSeconds(9));
+        let mut last_id = PaymentId(0);
+        for (block, &settlement_count) in (1..).zip(counts) {
+            let state = ParentState { settlement_count, ..ParentState::from_hold(&hold, 0) };
+            let action = SettlementAction::create_capture(AccountId(2), Some(1));
+            let capture = Settlement::new(PaymentId(7), PaymentId(block.into()), action);
+            let legs = state.plan_settlement(&capture, 0).unwrap();
+            let Operation { id, body } =
+                Settlement { parent_state: Some(state), ..capture }.into_operation();
+            let mut decided = DecidedBlock { block: BlockNumber(block), ..DecidedBlock::default() };
+            let (body, actual_legs, actor) = ((&body).into(), Some(&legs[..]), ActorId::NONE);
+            decided.push_record(RecordView { id, body, refusal: None, actual_legs, actor });
+            store.append_block(decided);
+            last_id = id;
+        }
+        let conflicts = find_conflicts(&store, &[last_id], store.get_last_block()).unwrap();
+        conflicts.iter().map(|hit| hit.1.outcome.get_block().0).collect()
+    }
+
+    #[test]
+    fn commit_that_a_later_state_does_not_count_is_a_conflict() {
+        assert_eq!(find_conflicting_blocks(&[0, 1, 2]), [0; 0]);
+        assert_eq!(find_conflicting_blocks(&[0, 1, 1]), [2]);
+    }
+}

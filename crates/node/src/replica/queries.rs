@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use mergeledger_executor::PartialSummary;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, ExportedBlock, HistoryHash, LostBlocks, MAX_READ_KEY_COUNT, Query,
-    Rejection, Response,
+    Answer, BlockSelector, ExportedBlock, HistoryHash, LostBlocks, MAX_READ_KEY_COUNT,
+    MAX_SETTLEMENT_READ_ID_COUNT, Query, Rejection, Response,
 };
 use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{
@@ -92,10 +92,12 @@ impl PendingQuery {
 
 impl QueryQueue {
     pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
-        if query.estimate_cost() > MAX_READ_KEY_COUNT + 1 {
-            return Err(Rejection::Invalid(format!(
-                "a query can name at most {MAX_READ_KEY_COUNT} IDs"
-            )));
+        let max_id_count = match query.query {
+            Query::ReadSettlements(_) => MAX_SETTLEMENT_READ_ID_COUNT,
+            _ => MAX_READ_KEY_COUNT,
+        };
+        if query.estimate_cost() > max_id_count + 1 {
+            return Err(Rejection::Invalid(format!("a query can name at most {max_id_count} IDs")));
         }
         // Exports pass through skipped blocks, and an empty read only waits for its block.
         if matches!(&query.query, Query::ReadAccounts(ids) if !ids.is_empty())

@@ -156,7 +156,7 @@ impl Shard {
         let records = self.find_parent_records(&state.ledger, &input.operations, checked_block)?;
         let records = FamilyRecords::new(&records);
         state.staged_layout = layout;
-        Ok(state.ledger.begin_block(input, &|it| records.find_parent_state(it, None)))
+        Ok(state.ledger.begin_block(input, &|it| records.find_parent_state(it)))
     }
 
     /// Drops any staged block, and applies the logged effects of the next one.

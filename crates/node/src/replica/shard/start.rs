@@ -92,7 +92,7 @@ impl Shard {
         let records =
             self.find_parent_records(&state.ledger, started.get_operations(), checked_block)?;
         let records = FamilyRecords::new(&records);
-        state.ledger.stage_block(started, &stored, &|it| records.find_parent_state(it, None));
+        state.ledger.stage_block(started, &stored, &|it| records.find_parent_state(it));
         state.staged_layout = layout;
         drop(state);
         #[cfg(feature = "planted-bugs")]
