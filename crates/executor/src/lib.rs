@@ -132,7 +132,8 @@ pub struct FinishedBlock {
     pub decided: DecidedBlock,
     /// Sorted by index into the input. Every other operation committed in this block.
     pub exceptions: Vec<(u32, OperationResult)>,
-    /// As in the input. They are `Deferred` in `exceptions`.
+    /// Those of the input, and settlements whose key another request has left without an outcome. They
+    /// are `Deferred` in `exceptions`, and must be submitted again.
     pub skipped_indices: Vec<u32>,
     /// The IDs that were deferred before this block and get a result in it.
     pub resolved: Vec<(PaymentId, Outcome)>,
