@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_client::core::Reply;
 use mergeledger_client::{ClientError, Consistency, Rejection, SubmitResult};
-use mergeledger_protocol::client::Request;
+use mergeledger_protocol::client::{Answer, Query, Request, Response};
 use mergeledger_types::{
     AccountId, BlockNumber, Body, DecidedBlock, Operation, Outcome, PaymentId, RefusalReason,
     SettlementAction,
@@ -169,6 +169,16 @@ impl CallRecorder for History {
                 lookups
                     .map(|(&id, stored)| HistoryEvent::Lookup { min_block, id, stored })
                     .collect()
+            }
+            (
+                Call::SendRequest(Request::Query { query: Query::ReadSettlements(ids), .. }),
+                Ok(Reply::Response(Response::Answer { block, answer: Answer::Settlements(reads) })),
+            ) => {
+                let reads = ids.iter().zip(reads).map(|(&id, read)| {
+                    let state = read.and_then(|read| read.state);
+                    HistoryEvent::ParentRead { min_block, block, id, state }
+                });
+                reads.collect()
             }
             (Call::SendRequest(_), _) | (_, Err(ClientError::Timeout | ClientError::Closed)) => {
                 Vec::new()

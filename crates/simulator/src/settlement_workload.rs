@@ -148,6 +148,13 @@ impl SettlementWorkload {
         other_id.unwrap_or(id)
     }
 
+    /// Sometimes returns a payment whose remainders to read.
+    pub fn draw_parent_to_read(&mut self) -> Option<PaymentId> {
+        let operation = self.draw_issued_settlement().filter(|_| self.random.draw_bool(0.25))?;
+        let Body::Settlement(settlement) = operation.body else { unreachable!() };
+        Some(settlement.parent)
+    }
+
     fn draw_issued_settlement(&mut self) -> Option<Operation> {
         draw_recent_item(&self.issued, &mut self.random)
     }

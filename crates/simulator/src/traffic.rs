@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergeledger_client::{ClientOptions, Consistency};
-use mergeledger_protocol::client::Request;
+use mergeledger_protocol::client::{BlockSelector, Query, Request};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_types::AssetId;
 
@@ -111,6 +111,14 @@ impl Traffic {
             return Call::Submit(
                 (0..size).map(|_| self.workload.draw_operation(unix_millis)).collect(),
             );
+        }
+        if let Some(id) = self.workload.settlements.as_mut().and_then(|it| it.draw_parent_to_read())
+        {
+            return Call::SendRequest(Request::Query {
+                shard: cluster.get_config().get_shard_count().get_payment_shard(id),
+                block: BlockSelector::AtLeast(cluster.get_newest_seen_block()),
+                query: Query::ReadSettlements(vec![id]),
+            });
         }
         let at_least = Consistency::AtLeast(cluster.get_newest_seen_block());
         let consistency =

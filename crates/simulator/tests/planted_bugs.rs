@@ -250,8 +250,11 @@ fn void_that_a_freeze_refuses_is_an_unjustified_refusal() {
 }
 
 #[test]
-fn capture_of_frozen_funds_fails_the_check_of_balance_updates() {
-    assert_wallet_bug_is_caught("break the limits of", rule_bugs::PlantedBug::CaptureIgnoresFreeze);
+fn capture_of_frozen_funds_fails_the_validation_of_held_changes() {
+    assert_wallet_bug_is_caught(
+        "is invalid for Account",
+        rule_bugs::PlantedBug::CaptureIgnoresFreeze,
+    );
 }
 
 #[test]
