@@ -15,6 +15,8 @@ use mergeledger_types::{Body, BodyView, Refusal, RefusalReason, StoredOperation}
 use crate::BlockInput;
 use crate::hash::HashSeed;
 use crate::id_set::IdSet;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::worklist::{Disposition, Position, Worklist};
 
 pub const ID_CONFLICT: OperationResult =
@@ -105,6 +107,11 @@ pub fn resolve_repeats(
         let position = worklist.get_queue_length() + index;
         let item = worklist.get_item(position);
         if let Some((_, first)) = stored.next_if(|hit| hit.0 == list_position) {
+            #[cfg(feature = "planted-bugs")]
+            if is_planted(PlantedBug::UnfinishedKeyStaysUnused) && item.row.id.is_settlement() {
+                admitted.insert(item.row.id, position);
+                continue;
+            }
             dispositions.push((position, compare_with_stored(item.get_body(), first)));
             continue;
         }

@@ -39,6 +39,8 @@ pub enum PlantedBug {
     ReleaseRestoresNothing,
     /// A restore omits the captures that leave a hold open.
     RestoreKeepsRemainder,
+    /// A repeat executes, although the block that was unfinished has stored its key.
+    UnfinishedKeyStaysUnused,
 }
 
 thread_local! {

@@ -325,3 +325,8 @@ fn parent_state_without_the_id_window_is_an_exceeded_parent() {
         run_wallet_seed(seed)
     });
 }
+
+#[test]
+fn key_that_executes_twice_fails_the_digest_comparison() {
+    assert_wallet_bug_is_caught("fork: nodes", rule_bugs::PlantedBug::UnfinishedKeyStaysUnused);
+}
