@@ -50,7 +50,7 @@ impl Wallet {
     fn open_accounts(&mut self, cluster: &TestCluster) {
         let create_opening = |number: u64| {
             let periods = PeriodLimits::new([Some(400 * number), None, None, Some(30_000)], 0)
-                .with_count_limits([(number % 3 == 0).then_some(100), None]);
+                .with_count_limits([number.is_multiple_of(3).then_some(100), None]);
             let limits = Limits { ceiling: 3000, periods, ..Limits::default() };
             let id = AccountId(number);
             let opening = AccountOpening { id, asset: ASSET, balance: 2000, limits, reference: 0 };
