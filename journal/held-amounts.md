@@ -33,11 +33,13 @@ Instructions per payment of `peak`, counted with callgrind as in [period-limits]
 | Counting in the loop that sums, and with the settlement round | 1,277 |
 
 That is 3.9% more. Of the 48, decoding takes 17, reserving 14 and counting about 9. Forcing the inlining of the owner's loop gained nothing.
+`contended` rose from 3,324 to 3,521, including the generator's share. With a daily debit cap on every wallet, `peak` rose from 1,923 to 2,209, and takes 2,335 with a count and a ceiling too.
 
 Bytes per account, from `execution_benchmark --shards 30 --threads 3 --blocks 10` with 40M accounts, including before-images:
 
 | Limits of every wallet | Bytes |
 | --- | --- |
+| None | 40 |
 | Daily debit cap | 73 |
 | With a daily debit count and a ceiling | 81 |
 | With a daily credit cap too | 99 |
