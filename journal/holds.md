@@ -79,3 +79,6 @@ The profile of `holds` is flat. Effects carry a closed hold whole, so that a bac
 
 One table with 641,000 holds, 750 new ones per block, and lifetimes of 20 s and 15 min took 0.2 ms per block to find its due holds. Its checkpoint took 76 ms and 26 bytes per hold,
 and its load 337 ms. With postcard instead of columns, that was 79 ms and 45 bytes.
+
+`peak` with 400,000 accounts and 2 threads, in three alternating pairs, took 134, 128 and 98 ns per payment before this change, and 128, 123 and 121 ns after it.
+The machine's noise exceeds any difference.
