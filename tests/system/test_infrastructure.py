@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from mergeledger import Client, Leg, Transfer
 
 from harness.checks import check_promise, format_result, require_condition, wait_until
 from harness.cluster import OVERDRAFT_FLOOR
@@ -77,6 +78,19 @@ def test_nginx_reaches_an_https_gateway():
     start_nginx(cluster, f"https://127.0.0.1:{port}")
     status, reply = cluster.send_request("/v1/payments", PAYMENT, node="proxy", key="order")
     check_promise(status == 201, f"got {status} {reply}")
+
+
+def test_python_client_stays_within_the_limits_of_nginx():
+    cluster = start_ledger()
+    start_nginx(cluster, cluster.get_url(1))
+    client = Client(cluster.get_url("proxy"), cluster.token)
+    results = client.submit_batch(Transfer([Leg(7, 8, 1, 1)]) for _ in range(30_000))
+    statuses = Counter(result.status for result in results)
+    check_promise(statuses == {"committed": 30_000}, f"the statuses are {statuses}")
+    accounts = client.get_accounts([*range(10**9, 10**9 + 1000), 8])
+    check_promise(accounts[-1].balance == 30_000, f"account 8 is {accounts[-1]}")
+    payments = client.get_payments([result.id for result in results])
+    check_promise(all(payments), "a committed payment is missing")
 
 
 @pytest.mark.resources(seconds=70)

@@ -50,6 +50,22 @@ def test_only_documented_rules_reject_a_conforming_request(cluster, tmp_path):
     assert {detail for detail in details if not DOCUMENTED_ERRORS.search(detail)} == set()
 
 
+def test_no_response_has_a_schema_with_several_types(cluster):
+    """A generated Java client fails on a value that matches several members of a `oneOf`."""
+    document = urllib3.request("GET", f"{cluster.urls[0]}/openapi.json", timeout=60).json()
+    paths, schemas = document["paths"].values(), document["components"]["schemas"]
+    pending, names = (
+        [operation["responses"] for path in paths for operation in path.values()],
+        set(),
+    )
+    while pending:
+        references = re.findall(r'"#/components/schemas/(\w+)"', json.dumps(pending.pop()))
+        pending += [schemas[name] for name in set(references) - names]
+        names.update(references)
+    assert "PaymentResponse" in names
+    assert [name for name in names if name.endswith("Input")] == []
+
+
 def list_boundary_values():
     powers = [sign * 2**bits for bits in (0, 16, 32, 53, 63, 64, 128) for sign in (1, -1)]
     integers = [power + offset for power in powers for offset in (-1, 0)]

@@ -156,6 +156,16 @@ def test_missing_parent_in_a_batch_is_unknown_after_an_unanswered_attempt(
     assert (result.status, result.key, result.id) == (expected, "a", "")
 
 
+def test_batch_is_split_after_413_unless_it_has_one_operation():
+    too_large = b"HTTP/1.1 413 X\r\ncontent-length: 6\r\n\r\n<html>"
+    with run_server([too_large, *map(create_commit_reply, "ab"), too_large]) as address:
+        client = Client(f"http://{address}", "token")
+        results = client.submit_batch(Mint(1, 1, 1, id=operation_id) for operation_id in "ab")
+        assert [result.status for result in results] == ["committed"] * 2
+        with pytest.raises(ApiError, match="413"):
+            client.submit(Mint(1, 1, 1))
+
+
 def test_revocation_between_attempts_keeps_the_results_of_a_batch():
     reply = create_commit_reply("a")
     reply[2]["results"].append({"id": "b", "status": "unknown"})

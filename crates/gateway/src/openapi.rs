@@ -110,6 +110,7 @@ impl IntoResponses for WriteProblems {
         describe_problems(&[
             (403, "The token's role is too low; nothing is submitted"),
             (408, "The body did not arrive in time"),
+            (415, "The body is compressed"),
             (422, "The ledger refused the operation, finally"),
         ])
     }
@@ -130,6 +131,7 @@ impl IntoResponses for BatchLookupProblems {
         describe_problems(&[
             (408, "The body did not arrive in time"),
             (410, "The read needs blocks that are declared lost"),
+            (415, "The body is compressed"),
             (422, "`min_block` is far ahead of the ledger"),
         ])
     }

@@ -1,5 +1,7 @@
 """The client: batching, retries under the same IDs, and monotonic reads."""
 
+import bisect
+import itertools
 import json
 import threading
 import time
@@ -34,7 +36,8 @@ from mergeledger.results import (
 )
 
 _MAX_REQUEST_BYTES = 32 << 20
-_MAX_URL_ID_COUNT = 2_500
+_MAX_URL_ID_COUNT = 100
+"""More account IDs could exceed a proxy's limit on the request line."""
 _MAX_LOOKUP_ID_COUNT = 10_000
 _UNKNOWN_RETRY_SECONDS = 0.1
 
@@ -70,6 +73,7 @@ class Client:
         self._transport = Transport(urls, token, attempt_timeout, ca_file)
         self._timeout = timeout
         self._batch_size = batch_size
+        self._max_request_bytes = _MAX_REQUEST_BYTES
         self._newest_block: int | None = None
         self._newest_block_lock = threading.Lock()
 
@@ -191,13 +195,16 @@ class Client:
 
     def get_payments(self, payment_ids: Sequence[str]) -> list[Payment | None]:
         """Like `get_payment` for any number of IDs, in one request per 10,000."""
-        found = {}
-        for start in range(0, len(payment_ids), _MAX_LOOKUP_ID_COUNT):
-            ids = payment_ids[start : start + _MAX_LOOKUP_ID_COUNT]
+        uuids, found = list(map(derive_uuid, payment_ids)), {}
+        for start in range(0, len(uuids), _MAX_LOOKUP_ID_COUNT):
+            ids = uuids[start : start + _MAX_LOOKUP_ID_COUNT]
             for fields in self._look_up_ids("payments", ids, current=True)["payments"]:
-                found[fields["id"]] = Payment.decode_json(fields)
+                found[fields["id"]] = fields
                 self._observe_block(fields["block"])
-        return [found.get(payment_id) for payment_id in payment_ids]
+        return [
+            Payment.decode_json({**found[uuid], "id": payment_id}) if uuid in found else None
+            for payment_id, uuid in zip(payment_ids, uuids, strict=True)
+        ]
 
     def read_feed(
         self, cursor: str | None = None, *, from_block: int = 1, limit: int = 1000, wait: int = 0
@@ -318,7 +325,9 @@ class Client:
         failure = None
         attempts = AttemptHistory()
         while pending:
-            body = '{"operations":[' + ",".join(batch[index].text for index in pending) + "]}"
+            sizes = itertools.accumulate(len(batch[index].text) for index in pending)
+            sent = pending[: bisect.bisect(list(sizes), self._max_request_bytes) or 1]
+            body = '{"operations":[' + ",".join(batch[index].text for index in sent) + "]}"
             try:
                 reply = self._transport.send_request(
                     "/v1/operations",
@@ -330,8 +339,14 @@ class Client:
             except UnavailableError as error:
                 failure = str(error)
                 break
+            except ApiError as error:
+                if error.status != 413 or len(sent) == 1:
+                    raise
+                # A proxy has a lower limit than the gateway.
+                self._max_request_bytes = min(self._max_request_bytes, len(body) // 2)
+                continue
             has_sent = True
-            for index, fields in zip(pending, reply["results"], strict=True):
+            for index, fields in zip(sent, reply["results"], strict=True):
                 identity = batch[index].identity
                 actual = {name: fields.get(name) for name in identity}
                 if fields["status"] != "invalid" and actual != identity:
@@ -345,8 +360,8 @@ class Client:
                     decided[index] = Result.decode_json(fields | identity)
             self._observe_block(max(fields.get("block", 0) for fields in reply["results"]))
             pending = [index for index in pending if index not in decided]
-            attempts.may_apply = True
-            if pending:
+            if any(index not in decided for index in sent):
+                attempts.may_apply = True
                 time.sleep(_UNKNOWN_RETRY_SECONDS)
         return [
             decided.get(index)

@@ -246,15 +246,18 @@ fn commands_place_and_settle_holds_and_show_an_expiry() {
     cluster.run_text("payment capture h --key a --to 3", 2);
     let text = cluster.run_text("payment capture h --key a --amount 200 --extra-leg 2:3:5", 0);
     assert!(
-        text.contains("capture 2.00 XTS from 1 to 2\n  capture 0.05 XTS from 2 to 3"),
+        text.contains("capture 200 (2.00 XTS) from 1 to 2\n  capture 5 (0.05 XTS) from 2 to 3"),
         "{text}"
     );
     let text = cluster.run_text("payment get h", 0);
-    assert!(text.contains("hold 6.00 XTS from 1 to 2") && text.contains("remainder 400"), "{text}");
+    assert!(
+        text.contains("hold 600 (6.00 XTS) from 1 to 2") && text.contains("remainder 400"),
+        "{text}"
+    );
     assert!(cluster.run_text("payment void h --key b", 0).contains("release 400"));
     cluster.run_text("payment void h --key c", 3);
     cluster.run_text("payment void absent --key c", 1);
-    assert!(cluster.run_text("payment settlements h", 0).contains("void 4.00 XTS from 1"));
+    assert!(cluster.run_text("payment settlements h", 0).contains("void 400 (4.00 XTS) from 1"));
 
     cluster.run_json("hold --id brief --from 1 --amount 800 --expires-in-seconds 1");
     wait_until("the hold expires", || cluster.run_json("payment get brief")["state"] == "expired");

@@ -207,7 +207,8 @@ fn payment_is_not_settled_before_its_outcome() {
             }
             let payment_block = payment.join().unwrap().expect_status(201)["block"].as_u64();
             assert!(reply.expect_status(201)["block"].as_u64() > payment_block);
-            rejection_count > 1
+            // A rejection takes a block, so the refund shared one with its payment.
+            rejection_count > 0
         })
     });
     assert_eq!(http.get_balance(1), 1000);

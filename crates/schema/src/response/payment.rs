@@ -6,7 +6,9 @@ use mergeledger_types::{
 };
 use serde::Serialize;
 use smallvec::SmallVec;
-use utoipa::ToSchema;
+use utoipa::openapi::RefOr;
+use utoipa::openapi::schema::{ObjectBuilder, Schema, SchemaType, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 use super::{ResultResponse, Status};
 use crate::request::AccountPatch;
@@ -28,6 +30,30 @@ impl From<&Leg> for LegResponse {
     fn from(leg: &Leg) -> Self {
         let (from, to) = (Decimal(leg.from.0), Decimal(leg.to.0));
         Self { from, to, amount: Decimal(leg.amount), asset: leg.asset.0 }
+    }
+}
+
+/// The schema of a serialized [`AccountPatch`]. In a request its numbers have two types, which
+/// generated clients cannot decode.
+struct LimitsResponse;
+
+impl ToSchema for LimitsResponse {}
+
+impl PartialSchema for LimitsResponse {
+    fn schema() -> RefOr<Schema> {
+        let RefOr::T(Schema::Object(request)) = AccountPatch::schema() else {
+            unreachable!("the schema of a struct is an object");
+        };
+        let add_field = |object: ObjectBuilder, name: &String| {
+            let field_type = match name.as_str() {
+                name if name.ends_with("_frozen") => Type::Boolean,
+                name if name.contains("_count_") || name.ends_with("_seconds") => Type::Integer,
+                _ => Type::String,
+            };
+            let types = SchemaType::from_iter([field_type, Type::Null]);
+            object.property(name, ObjectBuilder::new().schema_type(types))
+        };
+        request.properties.keys().fold(ObjectBuilder::new(), add_field).into()
     }
 }
 
@@ -78,6 +104,7 @@ pub struct PaymentResponse {
     pub max_amount: Option<Decimal<u64>>,
     /// The limits that an account operation sets.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<LimitsResponse>)]
     pub limits: Option<Box<AccountPatch>>,
     /// Absent if 0.
     #[serde(skip_serializing_if = "Option::is_none")]
