@@ -1,4 +1,4 @@
-//! `mergeledger demo`: a temporary cluster under two verified workloads, with one node paused
+//! `mergeledger demo`: a temporary cluster under three verified workloads, with one node paused
 //! midway.
 
 use std::fmt;
@@ -23,6 +23,9 @@ use crate::output::{Table, print_diagnostic, print_result};
 
 const ACCOUNT_COUNT: u64 = 200_000;
 const PEAK_SECONDS: u64 = 10;
+const NATIONAL_SECONDS: u64 = 6;
+/// A write of `national` comes with two reads.
+const PEAK_PAYMENTS_PER_NATIONAL_WRITE: u64 = 10;
 const PAUSE_START_SECOND: u64 = 3;
 const PAUSE_SECONDS: u64 = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,6 +41,7 @@ pub struct Arguments {
 struct DemoReport {
     payroll: BenchReport,
     peak: BenchReport,
+    national: BenchReport,
     paused_node: NodeId,
     audit: AuditReport,
 }
@@ -64,6 +68,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         "ok": report.is_ok(),
         "payroll": report.payroll,
         "peak": report.peak,
+        "national": report.national,
         "paused_node": report.paused_node,
         "audit": audit::convert_to_json(&report.audit),
     });
@@ -72,18 +77,18 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 }
 
 async fn run_workloads(cluster: &mut LocalCluster, rate: u64) -> anyhow::Result<DemoReport> {
-    print_diagnostic!("[1/4] Starting 3 node processes, with replication, fsync and mutual TLS");
+    print_diagnostic!("[1/5] Starting 3 node processes, with replication, fsync and mutual TLS");
     cluster.start_nodes(WAIT_TIMEOUT).await?;
     let profile = cluster.load_profile()?;
     let client = Client::connect(&profile, ClientOptions::default()).await?;
 
     print_diagnostic!(
-        "[2/4] Creating {} wallets, and running a payroll",
+        "[2/5] Creating {} wallets, and running a payroll",
         HumanCount(ACCOUNT_COUNT)
     );
     let payroll = run_workload(&profile, "--workload payroll").await?;
 
-    print_diagnostic!("[3/4] Sending {} payments/s for {PEAK_SECONDS} s", HumanCount(rate));
+    print_diagnostic!("[3/5] Sending {} payments/s for {PEAK_SECONDS} s", HumanCount(rate));
     let peak_arguments = format!("--workload peak --rate {rate} --duration {PEAK_SECONDS}s");
     let pause_commit_count = count_commits(&client).await + rate * PAUSE_START_SECOND;
     let (peak, paused_node) = tokio::try_join!(
@@ -91,8 +96,17 @@ async fn run_workloads(cluster: &mut LocalCluster, rate: u64) -> anyhow::Result<
         pause_leader(cluster, &client, pause_commit_count),
     )?;
 
-    print_diagnostic!("[4/4] Auditing all replicas");
-    Ok(DemoReport { payroll, peak, paused_node, audit: client.audit().await? })
+    let rate = rate / PEAK_PAYMENTS_PER_NATIONAL_WRITE;
+    print_diagnostic!(
+        "[4/5] Sending a wallet's mix of {} writes/s for {NATIONAL_SECONDS} s",
+        HumanCount(rate)
+    );
+    let national_arguments =
+        format!("--workload national --rate {rate} --duration {NATIONAL_SECONDS}s");
+    let national = run_workload(&profile, &national_arguments).await?;
+
+    print_diagnostic!("[5/5] Auditing all replicas");
+    Ok(DemoReport { payroll, peak, national, paused_node, audit: client.audit().await? })
 }
 
 /// Pauses the sequencer's leader, which is the worst case, once the cluster has committed
@@ -146,13 +160,14 @@ async fn run_workload(profile: &Profile, arguments: &str) -> anyhow::Result<Benc
 
 impl DemoReport {
     fn is_ok(&self) -> bool {
-        self.payroll.violations + self.peak.violations == 0 && self.audit.ok
+        self.payroll.violations + self.peak.violations + self.national.violations == 0
+            && self.audit.ok
     }
 }
 
 impl fmt::Display for DemoReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { payroll, peak, paused_node, audit } = self;
+        let Self { payroll, peak, national, paused_node, audit } = self;
         writeln!(
             output,
             "\nPayroll: 50,000 one-unit debits race for 30,000 units through all nodes"
@@ -169,8 +184,18 @@ impl fmt::Display for DemoReport {
             peak.max_commit_gap_ms
         )?;
         writeln!(output, "\n{}", create_timeline_table(peak))?;
+        writeln!(output, "National: holds, captures, refunds, sweeps and daily limits")?;
+        writeln!(output, "  {}", format_outcomes(national))?;
+        writeln!(
+            output,
+            "  latency {}; {} reads\n",
+            national.latency_ms,
+            HumanCount(national.reads)
+        )?;
         writeln!(output, "{}\n", audit::format_report(audit))?;
-        for message in payroll.violation_messages.iter().chain(&peak.violation_messages) {
+        for message in
+            [payroll, peak, national].iter().flat_map(|report| &report.violation_messages)
+        {
             writeln!(output, "violation: {message}")?;
         }
         output.write_str(match self.is_ok() {

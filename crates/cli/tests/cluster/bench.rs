@@ -1,8 +1,8 @@
-//! The callers of `bench` that need a real cluster: HTTP, and the greedy caller.
+//! The callers of `bench` that need a real cluster: HTTP, the greedy caller, and `national`.
 
 use serde_json::Value;
 
-use crate::harness::{TestCluster, get_stderr};
+use crate::harness::{BackgroundProcess, TestCluster, get_stderr, parse_output};
 
 fn get_http_arguments(cluster: &TestCluster) -> String {
     let nodes = cluster.read_manifest()["nodes"].take();
@@ -42,4 +42,24 @@ fn greedy_caller_commits_on_its_own_accounts_beside_a_verified_run() {
     let report = cluster.run_json(arguments);
     assert_eq!(report["violations"], 0, "{report}");
     assert!(report["greedy"]["committed"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn national_run_of_two_generators_is_verified_and_commits_the_serial_share() {
+    let cluster = TestCluster::start("--shards 6 --workers 2");
+    // The short holds expire after 20 s.
+    let arguments = "bench --json --workload national --accounts 20k --rate 2k --duration 23s --generator-count 2";
+    let follower_arguments = format!("{arguments} --generator-index 1");
+    let follower = BackgroundProcess::spawn(&mut cluster.create_command(&follower_arguments));
+    let report = parse_output(cluster.run_command(arguments));
+    assert_eq!(parse_output(follower.wait_for_output())["violations"], 0);
+    assert_eq!(report["violations"], 0, "{report}");
+    let kinds = report["kinds"].as_object().unwrap();
+    assert_eq!(kinds.len(), 15, "{report}");
+    for reason in ["insufficient_funds", "period_cap_exceeded", "period_count_exceeded"] {
+        assert!(report["refused_by_reason"][reason].as_u64() > Some(0), "{report}");
+    }
+    let [actual, serial] =
+        ["committed_share", "serial_committed_share"].map(|name| report[name].as_f64().unwrap());
+    assert!((actual - serial).abs() <= 0.005, "{report}");
 }

@@ -19,6 +19,8 @@ fn demo_verifies_workloads_and_removes_its_files() {
     assert_eq!(report["ok"], true);
     assert_eq!(report["peak"]["violations"], 0);
     assert!(report["peak"]["committed"].as_u64().unwrap() > 0);
+    assert_eq!(report["national"]["violations"], 0);
+    assert!(report["national"]["kinds"]["capture"]["count"].as_u64().unwrap() > 0);
     assert_eq!(report["payroll"]["committed"], 30_000);
     assert_eq!(report["payroll"]["refused"], 20_000);
     assert!(report["paused_node"].is_u64());
