@@ -171,14 +171,21 @@ def test_memory_is_constant_from_the_start_of_every_overload():
         cluster.delete_cluster()
 
 
-@pytest.mark.known_bug("memory-1")
-@pytest.mark.resources(seconds=105, core_count=4, memory_gib=16)
-@pytest.mark.parametrize(
-    "node_cores", [[CORES[:1]] * 3, [CORES[:1], CORES[1:2]] * 6], ids=["3_nodes", "12_nodes"]
-)
-def test_memory_of_a_new_cluster_grows_only_by_its_cached_history(node_cores):
+def check_memory_of_new_cluster(node_cores):
     """The baseline of `check_saturation`, at 40 s, shows the bug in a third of the runs at most."""
     capacity = measure_peak_capacity(node_cores)
     memory_mib = run_overload(start_load_cluster(node_cores), capacity)
     max_memory_mib = 1.25 * memory_mib[0] + 16 * len(node_cores)
     check_promise(memory_mib[-1] <= max_memory_mib, f"memory {memory_mib} MiB")
+
+
+@pytest.mark.known_bug("memory-1")
+@pytest.mark.resources(seconds=105, core_count=2, memory_gib=12)
+def test_memory_of_3_new_nodes_grows_only_by_their_cached_history():
+    check_memory_of_new_cluster([CORES[:1]] * 3)
+
+
+@pytest.mark.known_bug("memory-1")
+@pytest.mark.resources(seconds=105, core_count=4, memory_gib=16)
+def test_memory_of_a_new_cluster_grows_only_by_its_cached_history():
+    check_memory_of_new_cluster([CORES[:1], CORES[1:2]] * 6)
