@@ -217,6 +217,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
+[known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
@@ -391,7 +392,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
-[known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
 [known-20](bug-known-20-archive-falls-behind.md),

@@ -1,6 +1,6 @@
 # known-6: An archive with silent corruption is called restorable
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the developers of 0.3.0, which are models, as a limit in [backup-audit.md](backup-audit.md).
 
@@ -18,7 +18,7 @@ The scrub reads only history, so without a request a corrupt checkpoint was neve
 `MergeledgerBackupOutdated` can fire. A change of the leader starts the pass again. The leader reads one checkpoint per shard and hour.
 
 **What remains.** `status` learns of such corruption only from the next read: an audit's, `backup verify`'s or the scrub's.
-`known_bug_object_that_is_corrupted_after_its_last_read_counts_as_restorable` shows it.
+Since 0.5.0, `status` states the age of that read, and [the scrub](scrub.md#rates-and-the-verification-age) bounds it. The delay itself is a stated limit.
 
 **No fix is possible.** Take two runs that differ only in that a byte changes, without its object's version, after the last read of that byte. Every reply of the archive is equal in both,
 so `status` is too, and K1 requires a restorable block in the intact run. That holds for any schedule of reads, even one that reads the whole archive for each `status`.

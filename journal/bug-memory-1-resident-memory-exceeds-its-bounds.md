@@ -13,8 +13,9 @@ Status: open
 **Cause.** The live heap has no trend, but varies by about 15% in each direction, and the allocator keeps its pages.
 The factor 1.5 is not explained. [failing-tests](failing-tests.md) has the traces. No fix was tried.
 
-**Tests.** Both are expected failures in `tests/system/test_saturation.py`.
+**Tests.** All are expected failures in `tests/system/test_saturation.py`.
 
 - `test_memory_is_constant_from_the_start_of_every_overload` has the bound and duration of 0.4.0's test, which failed in 5 of 6 runs. It therefore tries up to eight clusters.
 - `test_memory_of_a_new_cluster_grows_only_by_its_cached_history` subtracts one byte per cached byte and allows 25%, as 0.4.0's test did.
   Its baseline is the sample at 10 s. The original baseline, at 40 s, showed the bug in only 2 of 6 runs.
+- `test_memory_of_3_new_nodes_grows_only_by_their_cached_history` does the same on three nodes, where the original failed in 1 of 6 runs. Memory grew from 597 to 1,500 MiB, and from 625 to 1,740.

@@ -12,14 +12,14 @@ that remove an assertion, a test, a constant or a duration. It judged deleted Ru
 | --- | --- | --- |
 | Constant memory with full caches | The 5% apply to any 50 s within 120 s, so a step of up to 25% passes. | Still detects a leak. The original bound is now an expected failure of [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md). |
 | Saturated CPU, 12 nodes | Subtracts 1.5 bytes per cached byte, a factor fitted to the product. | The factor 1 is now an expected failure of memory-1. |
-| Saturated CPU, 3 nodes | The memory bound applies only with full caches. | Not restored: the original failed in 1 of 6 runs, from memory-1. |
-| 500 clients | Now an expected failure of known-19, with up to 2,000 clients. | The bug is visible, but only the simulator guards its partial fix. |
-| sweep-4, seeds 62871 and 88443 | Replaced by a passing scenario with the same limit. | The bug is open and has no expected failure. |
+| Saturated CPU, 3 nodes | The memory bound applies only with full caches. | The bound on a new cluster is now an expected failure of memory-1. |
+| 500 clients | Now an expected failure of known-19, with up to 2,000 clients. | The original load and bound are its second step. Only the simulator guards the partial fix. |
+| sweep-4, seeds 62871 and 88443 | Replaced by a passing scenario with the same limit. | The bug is open. The scenario with other pauses is now its expected failure. |
 | Seeded runs | Half of the seeds have sweeps, and a fifth have wrong data. | More coverage, but a pinned seed may no longer reach its bug's trigger. Not checked. |
 | Divergence in seeded runs | Real miscomputations, only under rules 5. | Earlier rules have no such fault. |
 | known-27 | Requires a status without account data, instead of a refused configuration. | The promise is narrower, as the README says. |
 | known-10, a padded ID outside the sample | The expected failure became the rule: it is another payment. | The promise is withdrawn. The behavior is unchanged. |
-| Removal beside a slow repair under rules 2 | Deleted with the destination's verification. | Under current rules the scenario timed out at 120 s. The cause is unconfirmed, and it has no replacement. |
+| Removal beside a slow repair under rules 2 | Deleted with the destination's verification. | Restored under current rules as `removal_waits_for_a_slow_repair`, with the same delay and timeout. It timed out because a step verified one object; a step now verifies up to 16, or 8 MiB. |
 | Tie scenarios | Require a node that does not serve, instead of no serving replica. The restart has no partition. | Follows from committed digests. A tied node's restart in a partition lost its scenario. |
 | `backup list` after `backup create` | Requires that block or a later one. | Follows from tails. |
 | Offline backups and restores in system tests | Their helper accepts a reported loss. | A needless refusal passes. The test of confirmed payments accepts none. |

@@ -40,3 +40,29 @@ Without the saved cursor, the scenario with frequent restarts fails.
 - A checkpoint lives ten minutes at most, so in a long pass most are replaced before the cursor comes.
 
 [Repair in place](history-repair.md) has since replaced the removal of corrupt files, and its majority guard.
+
+## Rates and the verification age
+
+The rates were fixed at 2 MiB/s on disk and 0.5 MiB/s in the archive, while a node at peak writes 11 MB/s. So the time for which corruption could stay hidden grew without a bound,
+and `status` did not show it ([known-6](bug-known-6-audit-misses-silent-corruption.md)). An archive pass ran to the newest object, so under load it never ended.
+
+Both scrubs now give a pass the shorter of two times: that in which its blocks were written, and a quarter of `max_verification_age`. The fixed rates remain as minimums.
+
+| Question | Chosen | Rejected, by reasoning alone |
+| --- | --- | --- |
+| The disk's rate | The step grows with the bytes over that time. | Shorter pauses: a tick of 20 ms would cap the rate at 25 MiB/s. |
+| The archive's rate | A schedule in blocks. A shard that is behind it reads without pauses. | A rate in bytes: no node knows the archive's size. Only the write rate: the age would grow with the ledger's. |
+| The end of a long pass | The last object at its start. Later ones were verified when they were recorded. | The newest object. |
+| Where the age is kept | In each holder's cursor file. The holders tell each other every 10 s. | Only on the node that scrubs: its outage would hide its shards' age. In the sequencer: a log entry for a value that nothing must agree on. |
+
+**A wrong guess.** The first version let any step save the cursors, as before. Steps now run in parallel, so two renamed the same temporary file, and a restarted node exited.
+The simulator runs a job's tasks in sequence, and passed. A measurement on a real process found it.
+
+**Two more.** A pass counted only once it had also read the objects recorded meanwhile, at the minimum rate, so a measurement showed no progress for 30 s. It now counts at its own last block.
+A pass that a restart had resumed was followed by the hour's pause, although it could be old. The next one now starts at once.
+
+**Tests.** `passes_end_within_the_maximum_age_while_history_grows` fails with either fixed rate. The expected failure of known-6 required an audit to find corruption without reading it, which is impossible.
+`test_status_is_degraded_while_the_archive_verification_exceeds_its_maximum_age` replaces it: once the stated age postdates a corruption, the object must be intact again.
+
+**Cost.** One node with four shards wrote 376 MiB at 300,000 payments/s in 50 s, and restarted. It then read the archive at 8 to 12 MB/s, and its disk at 4 to 8 MB/s.
+All background threads took 0.31 s of CPU for 444 MB on disk. That is one run, in the `dev` profile, on a busy machine. A large archive is now read weekly, which an object store may charge for.
