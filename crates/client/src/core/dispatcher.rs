@@ -521,9 +521,12 @@ impl Dispatcher {
         // A slow transfer also delays probes, so its node can be `Unreachable`, but not `Failing`.
         let has_failed = health_state == HealthState::Failing
             || health_state == HealthState::Unreachable && !is_in_transit;
+        // If the alternative skips batches too, both wait for saturated links, which a copy would share.
+        let is_congested =
+            alternative.is_some_and(|node| self.router.get_link(node).health.has_recent_skip(now));
         let is_lost = is_timed_out && !is_in_transit
             || is_slow_read
-            || has_better_replica && (is_skipped || has_failed);
+            || has_better_replica && (is_skipped && !is_congested || has_failed);
         // Each of these needs a new failure of a node, which bounds them without a budget.
         let is_failover = health_state >= HealthState::Failing
             && alternative_state.is_some_and(|other| other <= HealthState::Recovering);

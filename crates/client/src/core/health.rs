@@ -26,6 +26,8 @@ const MAX_CONGESTION_DELAY: Duration = Duration::from_secs(1);
 /// their handshakes and frames would then make its siblings late too.
 const MANY_CALLER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const PEAK_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(3);
+/// A skipped batch is evidence of congestion at its node for this long.
+const SKIPPED_BATCH_LIFETIME: Duration = Duration::from_secs(3);
 /// A suspected node's probe is good only within this much of the fastest round trip. A batch
 /// crosses a slow link three times, so a delay below `PROBE_TIMEOUT` can already make it late.
 const MAX_RECOVERY_PROBE_DELAY: Duration = Duration::from_millis(100);
@@ -146,6 +148,8 @@ pub struct Health {
     is_behind: bool,
     /// Whether a batch missed its block since the node was last healthy, or answered a batch in time.
     has_skipped_batch: bool,
+    /// When a batch last missed its block.
+    skip_time: Option<MonotonicTime>,
     /// Whether the node's last frame had a state other than `LagState::Current`.
     has_reported_lag: bool,
     last_frame_time: MonotonicTime,
@@ -165,6 +169,7 @@ impl Default for Health {
             recovery_duration: Duration::ZERO,
             is_behind: false,
             has_skipped_batch: false,
+            skip_time: None,
             has_reported_lag: false,
             last_frame_time: MonotonicTime::default(),
             probe: None,
@@ -352,8 +357,12 @@ impl Health {
     }
 
     pub fn record_skipped_batch(&mut self, now: MonotonicTime) {
-        self.has_skipped_batch = true;
+        (self.has_skipped_batch, self.skip_time) = (true, Some(now));
         self.degrade_state(now, HealthState::Slow);
+    }
+
+    pub fn has_recent_skip(&self, now: MonotonicTime) -> bool {
+        self.skip_time.is_some_and(|time| now - time < SKIPPED_BATCH_LIFETIME)
     }
 
     pub fn record_timely_batch(&mut self) {
