@@ -21,6 +21,9 @@ from harness.network import Firewall, start_distant_host
 from harness.operations import build_accounts, build_mint
 from harness.programs import allocate_port, start_program, start_thread
 
+SLOW_FOLLOWER_SHARD_COUNT = 12
+SLOW_FOLLOWER_LOAD = ["--rate", "300k", "--clients", 2]
+
 
 def check_commits_resume(cluster, nodes, timeout):
     has_commit = cluster.poll_for_commit(nodes, timeout)
@@ -33,9 +36,9 @@ def kill_row_beside_slow_follower():
 
     Node 2 runs for 9% of the time, so it can follow, but can barely execute.
     """
-    cluster = create_row_deployment([0, 1, 2], shard_count=12)
+    cluster = create_row_deployment([0, 1, 2], shard_count=SLOW_FOLLOWER_SHARD_COUNT)
     cluster.bootstrap_ledger()
-    load = ["--accounts", "100k", "--rate", "300k", "--duration", "30s", "--clients", 2]
+    load = ["--accounts", "100k", "--duration", "30s", *SLOW_FOLLOWER_LOAD]
     bench = cluster.start_command("bench", "--json", *load, stdout=subprocess.PIPE)
 
     def throttle_node():
@@ -63,16 +66,40 @@ def test_failed_row_is_substituted_beside_a_slow_follower():
     check_promise(block_count >= 80, f"{block_count} of 100 blocks were cut after the kill")
 
 
+def wait_for_node_status(cluster, node):
+    status = poll_until(lambda: cluster.get_node_status(node), 30)
+    require_condition(status, f"node {node} gave no status within 30 s")
+    return status
+
+
 @pytest.mark.exclusive
-@pytest.mark.known_bug("runner-1")
-@pytest.mark.resources(seconds=40, memory_gib=3)
-def test_failed_row_beside_a_slow_follower_keeps_the_latency():
-    _, bench, _ = kill_row_beside_slow_follower()
+@pytest.mark.resources(seconds=60, memory_gib=3)
+def test_commits_wait_for_a_slow_follower_and_resume_with_the_failed_row():
+    cluster, bench, _ = kill_row_beside_slow_follower()
+    # In this order, node 2 has executed no block after `first_block`, and all through `watermark`.
+    initial_count = wait_for_node_status(cluster, 2)["counters"]["executed_block_count"]
+    first_block = max(wait_for_node_status(cluster, node)["last_cut_block"] for node in (1, 2))
+    time.sleep(10)
+    watermark = wait_for_node_status(cluster, 1)["watermark"]
+    final_count = wait_for_node_status(cluster, 2)["counters"]["executed_block_count"]
+    block_count = watermark - first_block
+    executed_count = (final_count - initial_count) // SLOW_FOLLOWER_SHARD_COUNT
+    message = f"{block_count} blocks were committed, and node 2 executed {executed_count}"
+    check_promise(0 < block_count <= executed_count, message)
+
+    cluster.start_nodes(3)
     report = json.loads(bench.communicate(timeout=120)[0])
-    p99_millis, gap_millis = report["latency_ms"]["p99"], report["max_commit_gap_ms"]
-    message = f"p99 is {p99_millis:.0f} ms, and the longest commit gap {gap_millis:.0f} ms"
-    require_condition(max(p99_millis, gap_millis) <= 3000, f"worse than the known bug: {message}")
-    check_promise(p99_millis <= 1300 and gap_millis <= 500, message)
+    is_complete = report["is_verified"] and report["violations"] == report["unknown"] == 0
+    check_promise(is_complete, f"bench reports {report}")
+
+    def has_normal_latency():
+        options = [*SLOW_FOLLOWER_LOAD, "--duration", "5s"]
+        report = Bench(cluster, *options, account_count="100k").wait_for_report()
+        p99_millis, gap_millis = report["latency_ms"]["p99"], report["max_commit_gap_ms"]
+        print(f"p99 is {p99_millis:.0f} ms, and the longest commit gap {gap_millis:.0f} ms")
+        return p99_millis <= 1300 and gap_millis <= 500
+
+    check_promise(poll_until(has_normal_latency, 60), "the latency is not normal after 60 s")
 
 
 @pytest.mark.exclusive
