@@ -151,6 +151,13 @@ pub enum ReplicaMessage {
         block: BlockNumber,
     },
     RoundDigest(RoundDigest),
+    /// Asks for the receiver's digest of a watermark for which the sequencer has committed none.
+    FetchWatermarkDigest(BlockNumber),
+    /// `digest` is `None` if the sender's own files do not reach `block`.
+    WatermarkDigest {
+        block: BlockNumber,
+        digest: Option<ShardDigest>,
+    },
 }
 
 /// The digest of all messages that the sender's replica has computed for `round`.

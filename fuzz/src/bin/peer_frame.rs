@@ -47,6 +47,8 @@ fn create_recovery_messages() -> Vec<PeerMessage> {
         ReplicaMessage::FetchSnapshot(vec![0].into()),
         ReplicaMessage::SnapshotChunk(vec![0].into()),
         ReplicaMessage::Digest { block, digest: ShardDigest { effects: 0, state: 0 } },
+        ReplicaMessage::FetchWatermarkDigest(block),
+        ReplicaMessage::WatermarkDigest { block, digest: None },
     ];
     let mut messages = vec![
         PeerMessage::Exchange(bundle.clone()),

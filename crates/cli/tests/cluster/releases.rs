@@ -98,14 +98,23 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
     }
 }
 
-/// independent-1. Nodes 1 and 2 differ, and node 3 can only copy one of them, so the tie must hold.
+/// independent-1. Nodes 1 and 2 differ, and node 3 can only copy one of them, so the tie must hold
+/// until node 1 loses its foreign log.
 #[test]
-#[should_panic(expected = "a copy has broken the tie")]
-fn known_bug_emptied_node_confirms_its_source_after_an_upgrade() {
+fn emptied_node_does_not_confirm_its_source_after_an_upgrade() {
     let cluster = extract_fixture("diverged-cluster-0.4.0.tar.xz");
-    let _nodes = start_nodes(&cluster);
+    let mut nodes = start_nodes(&cluster);
     wait_until("a node answers", || !cluster.get_node_statuses().is_empty());
     let output = cluster.run_command("--timeout 60s burn --from 7 --amount 500000 --asset 1");
     let has_outcome = matches!(output.status.code(), Some(0 | 3));
     assert!(!has_outcome, "a copy has broken the tie: {output:?}");
+    assert!(nodes.iter_mut().all(BackgroundProcess::is_running));
+
+    drop(nodes.remove(0));
+    std::fs::remove_dir_all(cluster.get_directory().join("node-1")).unwrap();
+    let _node = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
+    cluster.wait_until_healthy();
+    let text = cluster.run_text("burn --from 7 --amount 101 --asset 1", 3);
+    assert!(text.contains("floor"), "{text}");
+    cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
 }

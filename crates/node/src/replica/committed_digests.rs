@@ -23,7 +23,8 @@ pub(super) struct CommittedDigests {
     /// Of consecutive blocks, through the last finished one.
     own: BTreeMap<BlockNumber, ShardDigest>,
     /// The watermarks that the replica has not reached. A watermark has no digest if it is the first
-    /// of a new or restored ledger, or the last of a release before 0.5.0.
+    /// of a new or restored ledger, or the last of a release before 0.5.0, until a
+    /// [poll](super::digest_poll) supplies one.
     committed: BTreeMap<BlockNumber, Option<ShardDigest>>,
     /// A match at an earlier block would not cover the history that the replica opened with.
     stored_block: BlockNumber,

@@ -83,7 +83,7 @@ impl Replica {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
                 let mut open = OpenShard::new(shard, checkpoint.block);
-                open.record_watermark(context)?;
+                open.record_watermark(&self.digest_poll, context)?;
                 open.catch_up.skip_siblings(self.failed_transfer_count);
                 self.phase = Phase::Open(Box::new(open));
                 self.checkpoint = checkpoint;

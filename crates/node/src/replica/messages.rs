@@ -80,6 +80,17 @@ impl Replica {
                 self.log_leases.record_digest(context.now, from, block);
                 self.release_verified_results(context);
             }
+            (ReplicaMessage::FetchWatermarkDigest(block), Phase::Open(open)) => {
+                let digest = open.digests.find_own_digest(block);
+                // A replica that still applies its own log answers a repeat of the request.
+                if digest.is_some() || self.has_gap_before(block) {
+                    let message = ReplicaMessage::WatermarkDigest { block, digest };
+                    context.outgoing.send_to_sibling(from, self.id, message);
+                }
+            }
+            (ReplicaMessage::WatermarkDigest { block, digest }, _) => {
+                self.digest_poll.record_answer(from, block, digest)
+            }
             (ReplicaMessage::Diverged { block }, _) => {
                 tracing::error!(shard = %self.id, %block, sibling = %from, "a sibling has diverged, and exits");
                 context.counters.digest_tie_count += 1;

@@ -9,6 +9,7 @@ mod chain_check;
 mod checkpoints;
 mod committed_digests;
 mod cross_check;
+mod digest_poll;
 mod duty;
 mod events;
 mod execution;
@@ -40,6 +41,7 @@ use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::LogLocation;
 use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
+use self::digest_poll::{DigestPoll, PollResult};
 pub(crate) use self::events::{ReplicaEvent, ReplicaOutput};
 use self::log_leases::LogLeases;
 use self::membership::Membership;
@@ -79,6 +81,7 @@ pub(crate) struct Replica {
     service: ServiceMonitor,
     sibling_requests: SiblingRequests,
     log_leases: LogLeases,
+    digest_poll: DigestPoll,
     /// While the replica joins, the one that it replaces has verified the archive through this block.
     handover_block: BlockNumber,
     /// Each snapshot transfer that times out selects the next sibling as the source.
@@ -126,6 +129,7 @@ impl Replica {
             service: ServiceMonitor::default(),
             sibling_requests: SiblingRequests::default(),
             log_leases: LogLeases::default(),
+            digest_poll: DigestPoll::default(),
             handover_block: BlockNumber(0),
             failed_transfer_count: 0,
             unmatched_snapshot_count: 0,
@@ -142,11 +146,7 @@ impl Replica {
         self.streams.update_epoch(context);
         self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
-        if let Phase::Open(open) = &mut self.phase
-            && let Err(error) = open.record_watermark(context)
-        {
-            self.handle_error(error, context);
-        }
+        self.record_watermark(context);
         self.release_verified_results(context);
         // Two siblings' decisions hide a late row, but not a slow machine.
         let is_lag_visible = std::mem::take(&mut self.pings.has_slow_write)
@@ -164,6 +164,26 @@ impl Replica {
         };
         self.service.handle_feed_update(work, context);
         self.update_ownership(context);
+    }
+
+    fn record_watermark(&mut self, context: &mut Context) {
+        if let Phase::Open(open) = &mut self.phase
+            && let Err(error) = open.record_watermark(&self.digest_poll, context)
+        {
+            self.handle_error(error, context);
+        }
+    }
+
+    /// Returns whether a copy of blocks or of a snapshot could not be verified yet.
+    fn awaits_digest_poll(&self, context: &Context) -> bool {
+        self.get_open_shard().is_some_and(|open| open.digests.find_unchecked_block().is_some())
+            && self.digest_poll.get_result(context.feed.watermark) == PollResult::Pending
+    }
+
+    /// Returns whether the replica cannot reach `block` without a copy of its next block.
+    fn has_gap_before(&self, block: BlockNumber) -> bool {
+        let next_block = self.get_open_shard().map(|open| open.execution.get_next_block());
+        next_block.is_some_and(|next| next <= block && !self.log.has_block(next))
     }
 
     pub fn queue_batch(&mut self, batch: BatchPart) {
@@ -268,6 +288,14 @@ impl Replica {
         free_transfer_count: &mut usize,
         context: &mut Context,
     ) {
+        if self.awaits_digest_poll(context) {
+            // A replica with intact files must not prefer a single sibling's digest to its own.
+            if self.has_gap_before(context.feed.watermark) {
+                self.digest_poll.poll_siblings(self.id, context);
+                self.record_watermark(context);
+            }
+            return;
+        }
         match &mut self.phase {
             Phase::Open(open) => {
                 match open.request_missing_data(&mut self.log, byte_limit, context) {
@@ -491,6 +519,10 @@ impl Replica {
         let durable_block = self.get_open_shard().map_or(BlockNumber(0), |open| open.durable_block);
         if self.membership.is_leaving_with_gaps(durable_block) {
             let reason = || format!("the move of shard {} from node {}", self.id, context.node);
+            status.sequencer.waiting_for.get_or_insert_with(reason);
+        }
+        if self.awaits_digest_poll(context) && self.has_gap_before(context.feed.watermark) {
+            let reason = || format!("all other replicas of shard {} to start and agree", self.id);
             status.sequencer.waiting_for.get_or_insert_with(reason);
         }
         if let Some(open) = self.get_open_shard() {

@@ -10,6 +10,7 @@ use super::catch_up::CatchUp;
 use super::chain_check::ChainState;
 use super::committed_digests::CommittedDigests;
 use super::cross_check::CrossCheck;
+use super::digest_poll::DigestPoll;
 use super::duty::Duty;
 use super::execution::Execution;
 use super::following::Followers;
@@ -107,9 +108,15 @@ impl OpenShard {
         Ok(())
     }
 
-    pub fn record_watermark(&mut self, context: &Context) -> Result<(), ShardError> {
+    pub fn record_watermark(
+        &mut self,
+        poll: &DigestPoll,
+        context: &Context,
+    ) -> Result<(), ShardError> {
         let feed = &context.feed;
-        self.digests.record_watermark(feed.watermark, feed.find_committed_digest(self.shard.id))?;
+        let digest = (feed.find_committed_digest(self.shard.id))
+            .or_else(|| poll.get_result(feed.watermark).find_digest());
+        self.digests.record_watermark(feed.watermark, digest)?;
         self.verify_matched_block(context);
         Ok(())
     }
