@@ -9,8 +9,10 @@ use mergeledger_types::NodeId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::backup::{SMALL_CLUSTER, extract_fixture, get_archive_path, restore_cluster};
 use crate::gateway_process::GatewayProcess;
 use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::holds::assert_fields;
 use crate::http_client::{HttpClient, HttpReply};
 
 /// Returns the route and the body of a request. The hold's leg `i` has the payer `1 + i`, and is
@@ -240,4 +242,28 @@ fn payment_and_settlements_are_read_from_the_archive() {
         first_refund["id"]
     );
     assert_eq!(cluster.run_json("payment refund order --key b")["legs"][0]["amount"], "600");
+}
+
+/// The fixture has the payment `order` of 30, and its refund of 10 under the key `first`.
+#[test]
+fn batch_returns_the_stored_id_of_a_settlement_of_an_earlier_release() {
+    let fixture = extract_fixture("release-0.4.0.tar.xz");
+    let (cluster, _) = restore_cluster(&get_archive_path(&fixture), SMALL_CLUSTER);
+    let http = HttpClient::new(&cluster, 0);
+    let list = http.get_path("/v1/payments/order/settlements").expect_status(200);
+    assert_eq!(list["legs"][0]["remainder"], "20");
+    let old_id = list["settlements"][0]["id"].as_str().unwrap();
+    let old_refund = http.get_path(&format!("/v1/payments/{old_id}")).expect_status(200);
+    assert_eq!(old_refund["settled_payment_id"], http.get_path("/v1/payments/order").body["uuid"]);
+
+    let create_refund = |key: &str, amount| json!({"key": key, "type": "refund", "payment_id": "order", "amount": amount});
+    let mut refunds = Vec::from_iter((0..30).map(|key| create_refund(&key.to_string(), 1)));
+    refunds.push(create_refund("first", 10));
+    let mut results = http.submit_operations(&refunds);
+    let expected =
+        json!({"key": "first", "settlement_id": old_id, "replayed": true, "amount": "10"});
+    assert_fields(&results.pop().unwrap(), expected);
+    let count_results = |field, value| results.iter().filter(|it| it[field] == value).count();
+    assert_eq!(count_results("status", "committed"), 20, "{results:?}");
+    assert_eq!(count_results("reason", "exceeds_payment"), 10, "{results:?}");
 }
