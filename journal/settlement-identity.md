@@ -40,7 +40,17 @@ A lookup of a family differs from others in one point: a hit does not end it. An
 
 The writer's result travels inside the settlement's body. Entries, the deferred queue, tails, history pages and the feed therefore needed no new column.
 The executor replaces it with the exact state before the commit. That makes each record self-contained for a restore, and makes states comparable by their
-commit count, so any superset of the relevant records gives the same state. The price is the record's size.
+commit count, so any superset of the relevant records gives the same state. The price is the record's size. In a segment with one block of 20,000 records,
+with random IDs and random 64-bit accounts, and without the index:
+
+| Record | Bytes |
+| --- | --- |
+| Plain transfer | 34 |
+| Hold | 39 |
+| Void | 130 |
+| Capture of a hold, with a fee | 186 |
+
+Settlements are in postcard, and repeat their accounts in the request, the state and the actual legs. A compact form is not built.
 
 Our first design computed demands from the writer's state, as an upper bound. It needed a barrier before `payment_not_found`, and the state of open holds in
 the entry. [One more round](holds.md) after the previous block made both unnecessary.

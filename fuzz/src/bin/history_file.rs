@@ -18,7 +18,9 @@ const TRAILER_BYTES: usize = 32;
 static FILES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(|| {
     let disk = MemoryDisk::new(0);
     write_history(&disk);
-    let names = disk.list_files("").unwrap();
+    let mut names = disk.list_files("").unwrap();
+    // With that list, a start would quarantine the replacement before it reaches a decoder.
+    names.retain(|name| !name.ends_with("-own-files"));
     names.iter().map(|name| (name.clone(), read_file(&disk, name))).collect()
 });
 
