@@ -210,11 +210,6 @@ impl CallRecorder for History {
     }
 }
 
-pub(crate) fn is_stored_outcome(outcome: &Outcome) -> bool {
-    let reason = outcome.get_refusal().map(|refusal| refusal.reason);
-    reason.is_none_or(|reason| reason != RefusalReason::IdConflict && !reason.leaves_id_unused())
-}
-
 fn classify_outcome(body: &Body, outcome: Outcome) -> Probe {
     let Some(refusal) = outcome.get_refusal() else {
         return match body {
@@ -280,16 +275,28 @@ impl History {
         ids.into_iter().collect()
     }
 
-    /// Returns each settlement with an unknown outcome, unless its ID has a stored one.
+    /// Returns one request for each ID without a stored outcome that an unknown settlement may still take.
     pub fn list_undecided_settlements(&self) -> Vec<Operation> {
         let submissions = || self.iter_submissions().filter(|it| it.0.id.is_settlement());
-        let is_stored = |(_, result): &(_, _)| match result {
-            SubmissionResult::Decided(outcome) => is_stored_outcome(outcome),
-            _ => false,
-        };
-        let stored_ids = BTreeSet::from_iter(submissions().filter(is_stored).map(|it| it.0.id));
-        let unknown = submissions().filter(|it| it.1 == SubmissionResult::Unknown).map(|it| it.0);
-        unknown.filter(|operation| !stored_ids.contains(&operation.id)).cloned().collect()
+        let mut undecided = BTreeMap::<_, Vec<_>>::new();
+        for (operation, _) in submissions().filter(|it| it.1 == SubmissionResult::Unknown) {
+            undecided.entry(operation.id).or_default().push(operation);
+        }
+        for (operation, result) in submissions() {
+            if let SubmissionResult::Decided(outcome) = result
+                && let Some(candidates) = undecided.get_mut(&operation.id)
+            {
+                match outcome.get_refusal().map(|refusal| refusal.reason) {
+                    Some(RefusalReason::PaymentNotFound) => {}
+                    Some(reason) if reason.leaves_id_unused() => {
+                        candidates.retain(|candidate| candidate.body != operation.body)
+                    }
+                    // After `IdConflict`, the audit finds the stored outcome.
+                    _ => candidates.clear(),
+                }
+            }
+        }
+        undecided.into_values().filter_map(|mut candidates| candidates.pop()).cloned().collect()
     }
 
     /// Returns the operations, other than settlements, with an unknown outcome whose ID no other

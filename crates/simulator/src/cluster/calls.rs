@@ -9,13 +9,12 @@ use mergeledger_protocol::client::{Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::encode;
 use mergeledger_types::{
-    BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, Principal, Role,
+    BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, Principal, RefusalReason, Role,
 };
 
 use super::{Cluster, DIRECT_CONNECTION};
 use crate::audit::audit_replicas;
 use crate::client::SimulatedClient;
-use crate::history::is_stored_outcome;
 use crate::machine::{Input, Machine, create_principal};
 use crate::{Call, CallRecord, Probe, RunReport};
 
@@ -145,7 +144,7 @@ impl Cluster {
         ids.map(|id| self.direct_responses.remove(&id)).collect()
     }
 
-    /// Repeats them until none gets a stored outcome, because each may be the parent of another.
+    /// Repeats them until only those without a parent remain. Each may be the parent of another.
     fn decide_unknown_settlements(&mut self) {
         loop {
             let operations = self.history.list_undecided_settlements();
@@ -155,7 +154,10 @@ impl Cluster {
             let client = self.add_client(ClientOptions::default());
             // The result for a missing parent is unknown if the client has resent the request.
             let results = self.run_call(client, Call::Submit(operations)).results.values();
-            if !results.filter_map(SubmitResult::get_outcome).any(|it| is_stored_outcome(&it)) {
+            let lacks_parent = |outcome: Outcome| {
+                outcome.get_refusal().is_some_and(|it| it.reason == RefusalReason::PaymentNotFound)
+            };
+            if results.filter_map(SubmitResult::get_outcome).all(lacks_parent) {
                 return;
             }
         }
