@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mergeledger_checker::HistoryEvent;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, ExportedBlock, Query, Request, Response,
+    Answer, BlockSelector, ExportedBlock, MAX_SETTLEMENT_READ_ID_COUNT, Query, Request, Response,
 };
 use mergeledger_types::{
     Account, AssetId, BlockNumber, Body, DecidedBlock, NodeId, PaymentId, PaymentSettlements,
@@ -183,16 +183,22 @@ impl ReplicaReader {
             Answer::Payments(lookups) => {
                 state.lookups = lookups;
                 self.ids.iter().find(|id| id.is_settlement())?;
-                Query::ReadSettlements(self.ids.clone())
+                return self.create_settlements_query();
             }
             Answer::Settlements(settlements) => {
-                state.settlements = settlements;
-                return None;
+                state.settlements.extend(settlements);
+                return self.create_settlements_query();
             }
             Answer::Accounts(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
                 panic!("node {} answered a query that was not sent", self.node)
             }
         })
+    }
+
+    fn create_settlements_query(&self) -> Option<Query> {
+        let mut chunks =
+            self.ids[self.state.settlements.len()..].chunks(MAX_SETTLEMENT_READ_ID_COUNT);
+        chunks.next().map(|ids| Query::ReadSettlements(ids.to_vec()))
     }
 }
 
