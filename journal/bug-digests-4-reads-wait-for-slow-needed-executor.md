@@ -1,6 +1,6 @@
 # digests-4: With one node down and one slow, reads and replies wait for seconds
 
-Status: partly fixed
+Status: fixed, apart from a wait that is now by design
 
 **Found by** the tester `digests`, a model, on real processes. **Promises:** F6, F8.
 
@@ -27,6 +27,7 @@ Neither addition removes the wait, and the last leaves more blocks to [one unche
 A current read needs a second execution of a new block, so it cannot be faster than the slow node. Only an unverified answer is, as in be566a7.
 The changes for [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md) and [runner-1](bug-runner-1-follower-lowers-admission-limit.md) do not help: the expected failure's first seed has a read of 4.5 s with and without them.
 
-**Tests.** `backlog_makes_a_slow_executor_a_candidate_at_once` fails without the fix. `known_bug_reads_do_not_wait_for_a_slow_needed_executor` is an expected failure. The case was not run again on real processes.
+**Tests.** `backlog_makes_a_slow_executor_a_candidate_at_once` fails without the fix. The case was not run again on real processes.
 
-**Cost.** Such a node stops checking its sibling at least one block earlier.
+**Since 0.5.0** [every result needs two executions](committed-digests.md), so the remaining wait is by design, and F6's first sentence is withdrawn.
+`reads_wait_for_a_slow_needed_executor_and_resume_with_it` requires that wait, and the old bound once the node is fast again.

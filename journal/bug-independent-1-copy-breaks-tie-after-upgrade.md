@@ -1,6 +1,6 @@
 # independent-1: A copy breaks a tie right after an upgrade
 
-Status: not reached
+Status: fixed
 
 **Found by** a model, in the [independent check](independent-check.md) of 0.5.0.
 
@@ -8,8 +8,19 @@ Status: not reached
 Node 3 copied node 1, and the correct node 2 exited. The mint lost its outcome, and a burn of 500,000 committed, in 3 of 3 runs.
 With node 3 intact or merely behind, or without the upgrade, node 1 exited and every answer was right.
 
-**Cause.** The last watermark of 0.4.0 has no digest. So `CommittedDigests` lets any data match it, and `ChainCheck` applies any copy up to it. This is the remainder of [safety-1](bug-safety-1-copy-confirms-diverged-replica.md).
+**Cause.** The last watermark of 0.4.0 has no digest. So `CommittedDigests` let any data match it, and `ChainCheck` applied any copy up to it. This is the remainder of [safety-1](bug-safety-1-copy-confirms-diverged-replica.md).
 
-**Possible fix, not tried.** A replica that has copied up to such a watermark does not vote while two siblings differ there. That must survive its restart, and needs a rule for a sibling that is down.
+**Fix.** A replica whose own files do not reach such a watermark copies nothing until it has polled its siblings for their digests of it (`node/src/replica/digest_poll.rs`).
+It needs a majority of equal digests, or an answer from every sibling and no difference. It then verifies its copy against that digest, as against a committed one.
 
-**Test.** `known_bug_emptied_node_confirms_its_source_after_an_upgrade`.
+| Option, compared by reading | Problem |
+| --- | --- |
+| A replica that has copied does not vote while two siblings differ | It must remember that across a restart, and a copy in its log looks like a follower's of 0.4.0. |
+| The first committed digest needs every replica | Any stopped node halts every upgrade. |
+| **Poll before copying** | The cost below. It stores nothing. |
+
+**Cost.** Right after an upgrade or a restore, a replica that is behind waits for a sibling that is down, until that one starts, if need be on an empty disk.
+Beside two siblings that differ it waits for an operator, where its own older blocks could sometimes have decided.
+If no replica reaches the watermark by itself, their logs complete each other unverified. That needs a gap on every replica.
+
+**Tests.** `emptied_node_does_not_confirm_its_source_after_an_upgrade` failed before the fix. `digest_needs_a_majority_or_every_answer_without_a_difference` has the rule.

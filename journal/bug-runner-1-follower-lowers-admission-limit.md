@@ -1,6 +1,6 @@
 # runner-1: The admission limit decays beside a needed follower
 
-Status: partly fixed
+Status: fixed, apart from a wait that is now by design
 
 **Found by** the tester `runner`, a model. **Promises:** F6, F17.
 
@@ -39,4 +39,6 @@ an emptied node installed 25 snapshots instead of 24, and a commit gap on six no
 
 **What remains.** Commits still pause for about 1 s. In one trace, the leader substituted the failed node after 0.55 s, and the slow node took about as long again for its first block.
 With several nodes per row, clients learn of newer blocks from other shards, so nothing prevents those resends.
-`test_failed_row_beside_a_slow_follower_keeps_the_latency` stays an expected failure, which [also checks that pause](failing-tests.md).
+
+**Since 0.5.0** [every result needs two executions](committed-digests.md), so that wait is by design, and F6's first sentence is withdrawn. The same run then had a p99 of 4.7 s.
+`test_commits_wait_for_a_slow_follower_and_resume_with_the_failed_row` has the same fault and load. It requires that the slow node executes every committed block, and the old latency bounds once the failed node is back.

@@ -53,7 +53,7 @@ Each balance change has one more addition. Throughput and catch-up time on real 
 
 ## Limits
 
-- Until the watermark first rises after an upgrade from 0.4.0 or earlier, no digest is committed, and copies are trusted. A majority of uncopied data cannot be required, because a follower of 0.4.0 voted across gaps.
+- Until the watermark first rises after an upgrade from 0.4.0 or earlier, no digest is committed. A replica that must copy [polls all its siblings](bug-independent-1-copy-breaks-tie-after-upgrade.md) instead.
 - Digests do not cover stored history. A machine that lies about it can mislead an ID check, a lookup, a repair or the history of a snapshot.
 - A node that restarts between a wrong snapshot and its comparison exits, instead of asking another sibling.
 - Wrong messages spread within a row, so its correct nodes may exit too.

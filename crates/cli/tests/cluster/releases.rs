@@ -115,6 +115,6 @@ fn emptied_node_does_not_confirm_its_source_after_an_upgrade() {
     let _node = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
     cluster.wait_until_healthy();
     let text = cluster.run_text("burn --from 7 --amount 101 --asset 1", 3);
-    assert!(text.contains("floor"), "{text}");
+    assert!(text.contains("insufficient_funds"), "{text}");
     cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
 }

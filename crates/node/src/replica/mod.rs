@@ -288,17 +288,15 @@ impl Replica {
         free_transfer_count: &mut usize,
         context: &mut Context,
     ) {
-        if self.awaits_digest_poll(context) {
-            // A replica with intact files must not prefer a single sibling's digest to its own.
-            if self.has_gap_before(context.feed.watermark) {
-                self.digest_poll.poll_siblings(self.id, context);
-                self.record_watermark(context);
-            }
-            return;
+        // A replica with intact files must not prefer a single sibling's digest to its own.
+        if self.awaits_digest_poll(context) && self.has_gap_before(context.feed.watermark) {
+            self.digest_poll.poll_siblings(self.id, context);
+            self.record_watermark(context);
         }
+        let can_copy = !self.awaits_digest_poll(context);
         match &mut self.phase {
             Phase::Open(open) => {
-                match open.request_missing_data(&mut self.log, byte_limit, context) {
+                match open.request_missing_data(&mut self.log, byte_limit, can_copy, context) {
                     // The transfer flushes all finished blocks, which needs their log records.
                     Ok(Some(source))
                         if *free_transfer_count > 0

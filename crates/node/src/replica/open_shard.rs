@@ -145,15 +145,19 @@ impl OpenShard {
     }
 
     /// Chooses the duty, and sends the requests that are due. Returns a sibling if only its snapshot
-    /// can help.
+    /// can help. Without `can_copy`, the replica only applies its own log.
     pub fn request_missing_data(
         &mut self,
         log: &mut ShardLog,
         byte_limit: usize,
+        can_copy: bool,
         context: &mut Context,
     ) -> Result<Option<NodeId>, ShardError> {
         self.execution.duty =
             Duty::choose(self.execution.get_next_block(), self.has_matched(), context);
+        if !can_copy {
+            return self.link_logged_blocks(log, context).map(|_| None);
+        }
         self.catch_up.log_pushed_blocks(&mut self.execution, log, context);
         let gap_block = self.link_logged_blocks(log, context)?;
         Ok(self.catch_up.request_missing_data(&self.execution, gap_block, log, byte_limit, context))

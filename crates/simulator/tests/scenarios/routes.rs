@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergeledger_client::Consistency;
 use mergeledger_node::Lane;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_simulator::{
@@ -9,7 +10,7 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::NodeId;
 
-use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
+use crate::ledger::{ACCOUNTS, Ledger, run_custom_scenario, run_scenario};
 
 /// Below the bypass timeout, so that only the routes avoid the node.
 pub const SLOW_JOB_DELAY: Duration = Duration::from_millis(60);
@@ -327,5 +328,37 @@ fn backoff_doubles_for_a_node_that_fails_again() {
         let is_near =
             |(actual, expected): (&f64, f64)| (expected - 0.3..expected + 1.2).contains(actual);
         assert!(backoffs.iter().zip([2.0, 4.0, 8.0]).all(is_near), "backoffs {backoffs:?}");
+    });
+}
+
+/// Returns the longest latency of 100 current reads through node 1.
+fn measure_max_read_latency(ledger: &mut Ledger, job_delay: Duration) -> Duration {
+    set_job_delay(ledger, NodeId(2), job_delay);
+    let row = ledger.cluster.get_record(NodeId(1)).row;
+    let client = ledger.add_client(row, Duration::from_secs(30));
+    let mut read_indices = Vec::new();
+    for _ in 0..100 {
+        read_indices.push(ledger.cluster.get_calls().len());
+        let call = Call::ReadSnapshot(vec![ACCOUNTS[0]], Consistency::Current);
+        ledger.cluster.start_call(client, call);
+        ledger.run_load(Duration::from_millis(200));
+    }
+    set_job_delay(ledger, NodeId(2), Duration::ZERO);
+    ledger.cluster.wait_for_all_calls();
+    let reads = read_indices.iter().map(|&index| &ledger.cluster.get_calls()[index]);
+    reads.map(|read| read.end_time.unwrap() - read.start_time).max().unwrap()
+}
+
+/// digests-4
+#[test]
+fn reads_wait_for_a_slow_needed_executor_and_resume_with_it() {
+    run_scenario(3, |ledger| {
+        ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(3));
+        let latency = measure_max_read_latency(ledger, Duration::from_millis(400));
+        assert!(latency > Duration::from_secs(1), "no read waited for node 2: {latency:?}");
+        let latency = measure_max_read_latency(ledger, Duration::ZERO);
+        assert!(latency < Duration::from_secs(3), "a read took {latency:?}");
+        ledger.cluster.heal_faults();
     });
 }
