@@ -596,9 +596,7 @@ impl Node {
         let waiters: Vec<_> = self.replicas.iter().filter_map(Replica::get_waiter).collect();
         #[cfg(feature = "planted-bugs")]
         crate::planted_bugs::inject_late_grants(&waiters, &mut self.exchange, context);
-        self.exchange.handle_tick(
-            self.replicas.iter().map(|it| (it.get_shard_id(), it.get_verified_block())),
-        );
+        self.exchange.handle_tick();
         self.exchange.bypass_late_sources(waiters.into_iter(), context);
         // Before that, the replicas that need the log do not exist yet.
         if context.feed.is_registered() {

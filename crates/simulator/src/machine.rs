@@ -343,7 +343,12 @@ impl Machine {
 
     fn drop_process(&mut self, probe: Probe, environment: &mut Environment) {
         let Some(process) = self.process.take() else { return };
-        environment.probes.add_node_counters(&process.node.get_status().counters);
+        let mut counters = process.node.get_status().counters;
+        // Its wrong blocks may have decided an ID that the committed ones deferred.
+        if self.has_diverged {
+            counters.duplicate_id_count = 0;
+        }
+        environment.probes.add_node_counters(&counters);
         environment.probes.record_hit(probe);
         if self.disk.has_failed() {
             environment.probes.record_hit(Probe::FailedDiskWrite);

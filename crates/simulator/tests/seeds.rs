@@ -37,6 +37,12 @@ fn frequent_archive_loss_drops_no_last_copy_and_is_repaired() {
     assert!(report.probes.get_count(Probe::LostObject) >= 200);
 }
 
+/// digests-6. In this seed, a shard of a miscomputing node has a correct digest and wrong messages.
+#[test]
+fn wrong_messages_of_a_verified_block_reach_no_second_row() {
+    run_seed(39104);
+}
+
 #[test]
 fn seed_replays_exactly() {
     for seed in 0..40 {

@@ -148,8 +148,8 @@ impl Exchange {
         self.bypass.record_compute_time(duration);
     }
 
-    pub fn handle_tick(&mut self, verified_blocks: impl Iterator<Item = (ShardId, BlockNumber)>) {
-        self.publisher.handle_tick(verified_blocks);
+    pub fn handle_tick(&mut self) {
+        self.publisher.handle_tick();
     }
 
     pub fn bypass_late_sources(

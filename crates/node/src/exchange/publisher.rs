@@ -90,9 +90,8 @@ impl Publisher {
         }
     }
 
-    /// The messages of a verified block need no digest.
-    pub fn handle_tick(&mut self, verified_blocks: impl Iterator<Item = (ShardId, BlockNumber)>) {
-        self.digests.verified_blocks.extend(verified_blocks);
+    /// A recomputed outbox may match a digest that has already arrived.
+    pub fn handle_tick(&mut self) {
         self.due_outboxes.clone_from(&self.held_outboxes);
     }
 

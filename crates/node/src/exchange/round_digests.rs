@@ -2,7 +2,8 @@
 //!
 //! A node that computes wrongly can make its whole row diverge. A second row that used the same
 //! messages would repeat the wrong results, and so verify them. With one faulty node, only one row
-//! diverges, so the messages on which two rows agree are correct.
+//! diverges, so the messages on which two rows agree are correct. A verified block does not replace the
+//! comparison: a shard can pass on wrong messages of its row, and still reach the correct digest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +20,6 @@ pub(super) type OutboxId = (RoundId, ShardId);
 #[derive(Default)]
 pub(super) struct RoundDigests {
     comparisons: BTreeMap<OutboxId, Comparison>,
-    /// Of this node's replicas, as of the last tick.
-    pub verified_blocks: BTreeMap<ShardId, BlockNumber>,
 }
 
 #[derive(Default)]
@@ -91,7 +90,7 @@ impl RoundDigests {
 
     /// Returns whether other rows may use `outbox`.
     pub fn verify_outbox(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) -> bool {
-        if !self.needs_sibling_digest(id, context) {
+        if !context.needs_verification(id.1) {
             return true;
         }
         let Some(comparison) =
@@ -111,10 +110,6 @@ impl RoundDigests {
 
     pub fn discard_blocks_before(&mut self, block: BlockNumber) {
         self.comparisons = self.comparisons.split_off(&(get_first_round(block), ShardId(0)));
-    }
-
-    fn needs_sibling_digest(&self, (round, shard): OutboxId, context: &Context) -> bool {
-        context.needs_verification(shard) && self.verified_blocks.get(&shard) < Some(&round.block)
     }
 
     fn send_digest(
