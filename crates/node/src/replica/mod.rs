@@ -149,7 +149,7 @@ impl Replica {
         self.record_watermark(context);
         self.release_verified_results(context);
         // Two siblings' decisions hide a late row, but not a slow machine.
-        let is_lag_visible = std::mem::take(&mut self.pings.has_slow_write)
+        let is_lag_visible = self.pings.has_recent_slow_write(context)
             || self.pings.count_responsive_siblings(self.id, context) < 2;
         let work = PendingWork {
             execution_block: (is_lag_visible && self.can_vote()).then(|| self.get_finished_block()),

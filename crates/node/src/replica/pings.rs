@@ -18,8 +18,8 @@ pub(super) struct Pings {
     pending: Option<PendingPing>,
     /// The unanswered pings, by sender.
     received: BTreeMap<NodeId, ReceivedPing>,
-    /// The log write for this node's last own ping took `slow_write_time` or more.
-    pub has_slow_write: bool,
+    /// When the log write for an own ping last took `slow_write_time` or more.
+    last_slow_write_time: Option<MonotonicTime>,
 }
 
 struct ReceivedPing {
@@ -43,6 +43,12 @@ impl Pings {
 
     pub fn find_unanswered_block(&self, sender: NodeId) -> Option<BlockNumber> {
         self.received.get(&sender).map(|ping| ping.arrival_block)
+    }
+
+    /// A slow machine's writes vary, so a fast one does not cancel a slow one.
+    pub fn has_recent_slow_write(&self, context: &Context) -> bool {
+        let max_age = context.feed.timing.ping_interval;
+        self.last_slow_write_time.is_some_and(|time| !context.has_elapsed(time, max_age))
     }
 
     /// Counts the siblings whose last response is at most one ping interval and its timeout old.
@@ -113,9 +119,10 @@ impl Pings {
         for (node, ping) in
             self.received.extract_if(.., |_, ping| log.is_write_finished(ping.write_number))
         {
-            if node == context.node {
-                self.has_slow_write =
-                    context.has_elapsed(ping.arrival_time, context.feed.timing.slow_write_time);
+            if node == context.node
+                && context.has_elapsed(ping.arrival_time, context.feed.timing.slow_write_time)
+            {
+                self.last_slow_write_time = Some(context.now);
             }
             context.outgoing.send_to_sibling(node, shard, ReplicaMessage::Pong);
         }
