@@ -184,7 +184,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [digests-1](bug-digests-1-five-rows-needed-follower-holds-watermark.md),
 [digests-2](bug-digests-2-returning-row-mixes-tied-rounds.md),
 [digests-3](bug-digests-3-read-returns-corrupt-balance.md),
+[digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [digests-5](bug-digests-5-snapshot-copies-corrupt-balance.md),
+[digests-6](bug-digests-6-verified-block-sends-wrong-rounds.md),
 [disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
 [edges-1](bug-edges-1-feed-page-never-returns.md),
 [edges-2](bug-edges-2-own-hosts-line-hides-ipv6-name.md),
@@ -211,6 +213,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
+[independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
 [independent-2](bug-independent-2-foreign-history-pays-twice.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
@@ -330,6 +333,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-6](bug-review-6-bench-ignores-timeout.md),
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
+[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
 [safety-10](bug-safety-10-empty-id-list-pays-twice.md),
@@ -369,6 +373,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
 [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md),
 [throttle-3](bug-throttle-3-elections-still-raise-admission-limit.md),
+[ties-1](bug-ties-1-backlog-drains-slowly.md),
 [tokens-1](bug-tokens-1-loss-declaration-outlives-outage.md),
 [tokens-2](bug-tokens-2-distant-gateway-commits-nothing.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
@@ -390,7 +395,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Partly fixed
 
-[digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
@@ -399,16 +403,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
-
-### Tried and failed
-
-[ties-1](bug-ties-1-backlog-drains-slowly.md).
 
 ### Not reached
 
-[independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
 [independent-3](bug-independent-3-refunds-use-period-caps.md),
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
