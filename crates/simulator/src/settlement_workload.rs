@@ -2,8 +2,8 @@
 
 use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_types::{
-    Body, Expiry, Hold, Leg, LegPortion, MAX_HOLD_SECONDS, Operation, Outcome, PaymentId,
-    Settlement, SettlementAction,
+    Body, Expiry, Hold, Leg, LegPortion, LegacyState, MAX_HOLD_SECONDS, Operation, Outcome,
+    PaymentId, Settlement, SettlementAction,
 };
 
 use crate::random::Random;
@@ -34,6 +34,8 @@ pub(crate) struct SettlementWorkload {
     settlement_probability: f64,
     weights: [(RequestKind, u64); 4],
     max_hold_seconds: u64,
+    /// Some transfers precede the rules of settlements, so requests for transfers carry a legacy state.
+    has_legacy_transfers: bool,
     /// The commits that clients have seen: holds, then transfers, then settlements.
     candidates: [Vec<Candidate>; 3],
     seen_event_count: usize,
@@ -41,7 +43,7 @@ pub(crate) struct SettlementWorkload {
 }
 
 impl SettlementWorkload {
-    pub fn new(mut random: Random) -> Self {
+    pub fn new(mut random: Random, has_legacy_transfers: bool) -> Self {
         use RequestKind::*;
         let max_weights = [(Capture, 20), (Void, 4), (Refund, 10), (Resend, 6)];
         Self {
@@ -49,6 +51,7 @@ impl SettlementWorkload {
             settlement_probability: random.choose_item(&[0.2, 0.4, 0.7]),
             weights: max_weights.map(|(kind, max)| (kind, random.draw_integer(1..=max))),
             max_hold_seconds: random.choose_item(&[1, 3, 8, 30]),
+            has_legacy_transfers,
             candidates: Default::default(),
             seen_event_count: 0,
             issued: Vec::new(),
@@ -115,7 +118,9 @@ impl SettlementWorkload {
         };
         let candidates = &self.candidates[self.random.choose_weighted(&kind_weights)];
         let parent = match self.random.draw_integer(0..=19) {
-            0 => Candidate { operation: other, amount: legs[0].amount },
+            0 if !self.has_legacy_transfers => {
+                Candidate { operation: other, amount: legs[0].amount }
+            }
             1 => Candidate { operation: self.draw_issued_settlement()?, amount: 1 },
             _ => draw_recent_item(candidates, &mut self.random)?,
         };
@@ -127,7 +132,15 @@ impl SettlementWorkload {
         let random = &mut self.random;
         let max_key = if random.draw_bool(0.15) { SHARED_KEY_COUNT - 1 } else { u64::MAX };
         let key = PaymentId(random.draw_integer(0..=max_key).into());
+        let legacy = match &parent.operation.body {
+            Body::Transfer { legs, .. } if self.has_legacy_transfers => {
+                let legs = legs.iter().map(|leg| (leg.from, leg.amount)).collect();
+                Some(LegacyState { legs }.into())
+            }
+            _ => None,
+        };
         let settlement = Settlement {
+            legacy,
             code: random.draw_bool(0.2).then_some(9),
             reference: random.draw_bool(0.2).then(|| random.draw_u128()),
             memo: if random.draw_bool(0.1) { "memo".into() } else { Default::default() },

@@ -48,8 +48,8 @@ impl Traffic {
     }
 
     /// Follows [`Traffic::add_period_limits`].
-    pub fn add_settlements(&mut self, random: Random) {
-        self.workload.add_settlements(random);
+    pub fn add_settlements(&mut self, random: Random, has_legacy_transfers: bool) {
+        self.workload.add_settlements(random, has_legacy_transfers);
     }
 
     /// Registers the main asset, and creates and funds accounts.

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use mergeledger_protocol::rules::RulesVersion;
-use mergeledger_types::ClusterId;
+use mergeledger_types::{ClusterId, NodeId};
 
 use crate::nemesis::Nemesis;
 use crate::random::Random;
 use crate::simulation::{finish_membership_changes, run_faults, run_traffic};
 use crate::traffic::Traffic;
-use crate::{Cluster, ClusterParameters, RunReport};
+use crate::{Cluster, ClusterParameters, NodeAction, RunReport};
 
 const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RESTORE_COUNT: u64 = 2;
+/// One in this many runs starts under earlier rules.
+const UPGRADE_SEED_PERIOD: u64 = 10;
 
 /// Races holds, captures, voids, expiries, refunds, sweeps, freezes and midnights under random faults,
 /// and verifies the result. Half of the runs then restore an earlier block into another cluster, and
@@ -23,14 +25,24 @@ const MAX_RESTORE_COUNT: u64 = 2;
 /// If a cluster breaks a promise or an invariant, or fails to make progress.
 pub fn run_wallet_seed(seed: u64) -> RunReport {
     let mut random = Random::new(seed.rotate_left(32) ^ 1);
-    let parameters = draw_parameters(ClusterId(1), &mut random);
+    let mut parameters = draw_parameters(ClusterId(1), &mut random);
+    let has_upgrade = seed % UPGRADE_SEED_PERIOD == UPGRADE_SEED_PERIOD - 1;
+    if has_upgrade {
+        parameters.genesis.rules[0].version = RulesVersion::NETTING;
+    }
     tracing::info!(seed, ?parameters);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     traffic.add_period_limits(random.fork(), &mut cluster);
-    traffic.add_settlements(random.fork());
-    cluster.wait_until_healthy();
-    traffic.create_accounts(&mut cluster);
+    let settlement_random = random.fork();
+    if has_upgrade {
+        run_earlier_rules(&mut cluster, &mut traffic, &mut random);
+        traffic.add_settlements(settlement_random, true);
+    } else {
+        traffic.add_settlements(settlement_random, false);
+        cluster.wait_until_healthy();
+        traffic.create_accounts(&mut cluster);
+    }
     let mut restore_count = 0;
     loop {
         let first_block = cluster.decide_unused_id();
@@ -42,6 +54,16 @@ pub fn run_wallet_seed(seed: u64) -> RunReport {
         let parameters = draw_parameters(ClusterId(1 + u128::from(restore_count)), &mut random);
         cluster = cluster.restore_ledger(first_block, parameters, &mut random);
         traffic.move_to_cluster(&mut cluster);
+    }
+}
+
+/// Ends with the restart that lets the cluster activate the latest rules.
+fn run_earlier_rules(cluster: &mut Cluster, traffic: &mut Traffic, random: &mut Random) {
+    cluster.wait_until_healthy();
+    traffic.create_accounts(cluster);
+    run_traffic(cluster, traffic, cluster.scale_duration(random.draw_millis(500..=3000)));
+    for action in [NodeAction::Kill, NodeAction::Start] {
+        cluster.apply_to_node(NodeId(1), action);
     }
 }
 

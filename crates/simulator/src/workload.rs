@@ -105,11 +105,11 @@ impl Workload {
     }
 
     /// Adds holds, settlements and daily counts to a workload with period limits.
-    pub fn add_settlements(&mut self, mut random: Random) {
+    pub fn add_settlements(&mut self, mut random: Random, has_legacy_transfers: bool) {
         self.periods.as_mut().expect("the workload has period limits").has_count_limits = true;
         // A hold of one unit has room for only one settlement.
         self.max_amount = self.max_amount.max(random.choose_item(&[1, 10, 10]));
-        self.settlements = Some(SettlementWorkload::new(random));
+        self.settlements = Some(SettlementWorkload::new(random, has_legacy_transfers));
     }
 
     /// Continues on a restored cluster, whose clock is at `unix_micros`.
