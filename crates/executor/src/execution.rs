@@ -176,8 +176,10 @@ impl StagedBlock {
     }
 
     /// Returns the next block's demands for what this one defers, if the last step fixed that.
+    /// Under earlier rules there are none, because the next block may have others, and their encoding.
     pub fn compute_deferred_demands(&self, queue: &DeferredQueue) -> Option<Outbox> {
-        (self.version1_pass.is_none() && self.step == self.get_last_release_step()).then(|| {
+        let has_latest_rules = self.options.rules_version == RulesVersion::LATEST;
+        (has_latest_rules && self.step == self.get_last_release_step()).then(|| {
             let worklist = Worklist { queue, input: &self.operations };
             let next_queue = collect_deferred(worklist, &self.decisions.dispositions);
             encode_deferred_demands(&next_queue, self.options)

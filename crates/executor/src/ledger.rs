@@ -163,7 +163,7 @@ impl ShardLedger {
     }
 
     /// Returns what [`Self::compute_deferred_demands`] will after the staged block, if its last step
-    /// handled its last possible grant round.
+    /// handled its last possible grant round and no later block can have other rules.
     pub fn compute_early_deferred_demands(&self) -> Option<Outbox> {
         self.staged_block.as_ref()?.compute_deferred_demands(&self.state.queue)
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_executor::*;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use proptest::prelude::*;
 
@@ -172,7 +173,9 @@ proptest! {
                 next_block = blocks.get(index + 1).map(|next| start_block(replica, &next.0[shard], Some(&started)));
 
                 let deferred_demands = replica.compute_deferred_demands(inputs[shard].rules_version);
-                prop_assert!(early_demands.take().is_none_or(|early| early == deferred_demands));
+                // The sequencer may activate the latest rules after the early demands were sent.
+                let latest_demands = replica.compute_deferred_demands(RulesVersion::LATEST);
+                prop_assert!(early_demands.take().is_none_or(|early| early == deferred_demands && early == latest_demands));
                 prop_assert!(replica.may_have_deferrals() || deferred_demands.get_byte_count() == 0);
                 for owner in row.shard_count.iter_shards() {
                     let actual = [deferred_demands.get_message(owner), outbox.get_message(owner)].concat();
