@@ -367,7 +367,10 @@ mod tests {
             ("row_count = 3\nnodes = [{host = 'a'}]", "needs a node"),
             ("nodes = [{host = 'a'}, {host = 'b'}]", "set `row_count = 1`"),
             ("nodes = [{host = '127.0.0.1'}]", "set `row_count = 1`"),
-            ("max_open_holds_per_shard = 16000001\nnodes = [{host = 'a'}]", "at most 16000000"),
+            (
+                "row_count = 1\nmax_open_holds_per_shard = 16000001\nnodes = [{host = 'a'}]",
+                "at most 16000000",
+            ),
             ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
             ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
             ("nodes = [{host = 'a', rereplication_timeout = '0s'}]", "at least 1s"),
