@@ -338,7 +338,8 @@ impl Archiver {
         replicas: &ReplicaSet,
         context: &mut Context,
     ) -> Vec<ArchiveWork> {
-        if self.archive.is_none() {
+        // Before the first cut, the node has no block time, and may not know its replicas' objects.
+        if self.archive.is_none() || context.feed.find_block_time_micros().is_none() {
             return Vec::new();
         }
         let mut shards = BTreeSet::from_iter(replicas.iter().map(Replica::get_shard_id));

@@ -134,8 +134,7 @@ impl ArchiveScrub {
     /// Tracks the verification of `shards`, and periodically announces it to their other holders. So it
     /// survives the loss or the move of the replica that scrubs.
     pub fn update_verifications(&mut self, shards: BTreeSet<ShardId>, context: &mut Context) {
-        // Before the first cut, the node may not know its replicas or their objects.
-        let Some(time_micros) = context.feed.find_block_time_micros() else { return };
+        let time_micros = get_time_micros(context);
         let verifications = &mut self.progress.verifications;
         for &shard in &shards {
             verifications.entry(shard).or_insert(Verification::Pending(time_micros));
