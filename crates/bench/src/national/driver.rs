@@ -157,6 +157,9 @@ impl Caller {
                 Request::Write(_) if self.pending_write_count as f64 > max_write_count => {
                     self.result.measurements.unsent_count += 1;
                 }
+                // It may repeat an unsent write, and would then be a payment of its own.
+                Request::Write(Write { attempt: Attempt::Repeat, .. })
+                    if self.result.measurements.unsent_count > 0 => {}
                 Request::Write(write) => {
                     self.count_submission(time, &write);
                     batch.operations.push_operation(convert_write(&write));
