@@ -174,7 +174,7 @@ fn rows_that_were_written_twice_count_once() {
     let block = cluster.run_json("pay --from 1 --to 2 --amount 5 --asset 1")["block"].take();
     let read_statement = || cluster.run_command(&format!("account statement 1 --to-block {block}"));
     let expected = read_statement();
-    assert!(expected.stdout.ends_with(b",95\n"), "{expected:?}");
+    assert!(expected.stdout.ends_with(b",95,,,\n"), "{expected:?}");
 
     // A crash can leave samples without their rows.
     let samples = format!("toFixedString(unhex('{:032x}'), 16), {block}, 9 + number", 1);
