@@ -34,3 +34,13 @@ Each run has a new seed.
 
 The share is constant within 0.03 points over a factor of 80 in scale, so a small model can be the reference of a large run. That matters:
 the run of 8M accounts took 61 CPU-s and 9.2 GiB, on a busy machine. The last row shows that a high rate on few accounts measures mostly daily limits.
+
+## On a cluster
+
+`bench` sends one generator's requests through each client. Three choices were not obvious.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How is a run verified? | The checker needs 250 bytes per payment. A linear checksum of balances cannot see holds, daily limits or expiries. | The feed's consumer, which the workload needs anyway, replays every block. An order-independent digest ties the feed to the replies. |
+| When is midnight? | The offset is part of each wallet's creation, which precedes the run by an unknown time. Updating all wallets later has the same problem. | The merchants have no limits, so they are created first, and their time predicts the start. A late set-up moves midnight earlier in the run. |
+| What does an overloaded generator drop? | The first version dropped any write. A repeat of a dropped write was then a payment that no reply accounted for, and the run reported a violation. | After the first drop it sends no repeats. |
