@@ -93,6 +93,12 @@ impl Run<'_> {
         }
     }
 
+    /// `scripts/benchmark-local.sh` measures the nodes from this line to that of each step.
+    fn print_start(&self) {
+        let name = self.arguments.workload.name;
+        self.print_progress(format_args!("running {name} with seed {}", self.seed));
+    }
+
     async fn create_wallets(&self) -> Result<(), BenchError> {
         let BenchArguments { workload, generator_index, generator_count, .. } = self.arguments;
         let chunks = find_missing_chunks(
@@ -127,7 +133,9 @@ impl Run<'_> {
             expected,
             totals: OutcomeTotals::default(),
         };
-        self.print_progress(format_args!("running {} with seed {}", workload.name, self.seed));
+        if workload.name != Workload::National {
+            self.print_start();
+        }
         let mut steps = Vec::new();
         match (workload.name, rate[0]) {
             (Workload::Payroll, _) => steps.push(leader.run_payroll().await?),
@@ -156,7 +164,7 @@ impl Run<'_> {
         let (mut steps, mut violations) = (Vec::new(), ViolationList::default());
         while let Some(plan) = group.wait_for_step(steps.len()).await? {
             let result = match workload.name {
-                Workload::National => self.workers.run_national_step(&plan, &group).await?,
+                Workload::National => self.workers.run_national_step(&plan, &group, || ()).await?,
                 _ => self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?,
             };
             group.publish_result(steps.len(), &result).await?;
@@ -246,21 +254,21 @@ impl Leader<'_> {
         let consumer =
             FeedConsumer::start(connect, first_block + 1, plan.start_time + plan.warmup).await?;
         self.group.publish_step(self.step_count, Some(&plan)).await?;
-        let result = workers.run_national_step(&plan, &self.group).await?;
+        let result =
+            workers.run_national_step(&plan, &self.group, || self.run.print_start()).await?;
         let mut result = self.collect_results(result).await?;
 
         let mut report = StepReport::new(&plan, &result.measurements);
-        self.run.print_progress(format_args!("replaying the feed"));
-        let verification =
-            consumer.verify_ledger(self.checksum_seed, &mut self.expected, &mut result.totals);
-        report.set_feed_lag(verification.await?);
+        let (consumer, max_lag) = consumer.finish_reading().await?;
+        report.set_feed_lag(max_lag);
+        self.run.print_progress(format_args!("{report}"));
+        consumer.verify_ledger(self.checksum_seed, &mut self.expected, &mut result.totals).await?;
         self.totals.merge_from(result.totals);
         let traffic_plan = get_traffic_plan(&plan);
         let share =
             tokio::task::spawn_blocking(move || national::compute_serial_share(traffic_plan));
         report.serial_committed_share =
             Some(share.await.expect("the serial ledger does not panic"));
-        self.run.print_progress(format_args!("{report}"));
         Ok(report)
     }
 

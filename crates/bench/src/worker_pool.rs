@@ -98,6 +98,7 @@ impl WorkerPool {
         &self,
         plan: &StepPlan,
         group: &GeneratorGroup,
+        announce_start: impl FnOnce(),
     ) -> Result<StepResult, BenchError> {
         let traffic_plan = national::create_traffic_plan(plan, self.get_client_count());
         let tasks = self.workers.iter().map(|(runtime, worker)| {
@@ -111,6 +112,8 @@ impl WorkerPool {
         let callers = try_join_all(tasks).await?;
         group.wait_for_generators("holds").await?;
         let start_time = Instant::now() + plan.start_time.saturating_sub(get_unix_time());
+        tokio::time::sleep_until(start_time.into()).await;
+        announce_start();
         let tasks = self.workers.iter().zip(callers).map(|((runtime, _), callers)| {
             runtime.run_task(national::drive_callers(callers, start_time, plan.warmup))
         });

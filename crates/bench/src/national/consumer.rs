@@ -25,6 +25,13 @@ pub struct FeedConsumer {
     _runtime: BackgroundRuntime,
 }
 
+pub struct FinishedConsumer {
+    client: Client,
+    reader: FeedReader,
+    replay: JoinHandle<FeedReplay>,
+    _runtime: BackgroundRuntime,
+}
+
 struct FeedReader {
     next_block: BlockNumber,
     sender: mpsc::Sender<Vec<DecidedBlock>>,
@@ -68,28 +75,38 @@ impl FeedConsumer {
         Ok(Self { client, stop_sender, reader, replay, _runtime: runtime })
     }
 
-    /// Adds the replayed accounts to `expected`, and all violations to `totals`. Returns the longest
-    /// time from a block's cut to its arrival.
+    /// Reads through the current block. Also returns the longest time from a block's cut to its arrival.
+    pub async fn finish_reading(self) -> Result<(FinishedConsumer, Duration), BenchError> {
+        let Self { client, stop_sender, reader, replay, _runtime } = self;
+        drop(stop_sender);
+        let mut reader = reader.await.expect("the feed reader does not panic")?;
+        let block = retry_request(|| async { Ok(client.get_current_block().await?) }).await?;
+        reader.read_blocks(&client, Some(block)).await?;
+        let max_lag = reader.max_lag;
+        Ok((FinishedConsumer { client, reader, replay, _runtime }, max_lag))
+    }
+}
+
+impl FinishedConsumer {
+    /// Adds the replayed accounts to `expected`, and all violations to `totals`.
     pub async fn verify_ledger(
-        self,
+        mut self,
         checksum_seed: u64,
         expected: &mut LedgerDigest,
         totals: &mut OutcomeTotals,
-    ) -> Result<Duration, BenchError> {
-        drop(self.stop_sender);
-        let mut reader = self.reader.await.expect("the feed reader does not panic")?;
+    ) -> Result<(), BenchError> {
         let scan = || async { Ok(self.client.scan_accounts(Consistency::Current).await?) };
         let mut scan = retry_request(scan).await?;
-        reader.read_blocks(&self.client, Some(scan.get_block())).await?;
-        let max_lag = reader.max_lag;
-        drop(reader);
+        // Holds go on expiring.
+        self.reader.read_blocks(&self.client, Some(scan.get_block())).await?;
+        drop(self.reader);
         let mut replay = self.replay.await.expect("the replay does not panic");
         while let Some(accounts) = scan.next_page().await? {
             replay.compare_accounts(&accounts);
         }
         replay.finish(checksum_seed, expected, totals);
         self.client.close().await;
-        Ok(max_lag)
+        Ok(())
     }
 }
 

@@ -80,7 +80,6 @@ pub async fn drive_callers(
     start_time: Instant,
     warmup: Duration,
 ) -> Result<StepResult, BenchError> {
-    tokio::time::sleep_until(start_time.into()).await;
     let drive = |caller| Caller { measurement_start: warmup, ..caller }.send_traffic(start_time);
     let tasks = callers.into_iter().map(|caller| tokio::spawn(drive(caller)));
     let (results, cpu_usage) = measure_thread(try_join_all(tasks)).await;
