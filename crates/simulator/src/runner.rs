@@ -51,6 +51,8 @@ pub fn sweep_seeds(
 
 fn catch_failure(seed: u64, run: impl Fn(u64) -> RunReport) -> Result<RunReport, Failure> {
     panic::catch_unwind(AssertUnwindSafe(|| run(seed))).map_err(|payload| {
+        // The report of a long sweep comes much later than the panic's message.
+        eprintln!("that panic was in seed {seed}");
         let text = payload.downcast_ref::<String>().map(String::as_str);
         let text = text.or_else(|| payload.downcast_ref::<&str>().copied());
         Failure { seed, message: text.unwrap_or("panic without a message").to_owned() }
