@@ -273,22 +273,19 @@ impl Owner {
             if let Some(usage) = self.usages.get_mut(target.get_usage_index())
                 && !target.get_kind().settles_hold()
             {
-                if let Some(extension) =
-                    self.extensions.find_extension_mut(target.get_usage_index())
-                {
-                    (extension.subtract_deltas(
-                        target.get_kind(),
-                        target.get_side(),
-                        amount,
-                        count,
-                    ))
-                    .ok_or(DecodeError::Malformed("a release exceeds its reservation"))?;
-                }
-                let used_amount = usage.get_amount(target.get_side(), &self.large_amounts);
+                let side = target.get_side();
+                let used_amount = usage.get_amount(side, &self.large_amounts);
                 let used_amount = (used_amount.checked_sub(amount)).ok_or_else(|| {
                     DecodeError::from_value("released amount", amount, 0..=used_amount)
                 })?;
-                usage.set_amount(target.get_side(), used_amount, &mut self.large_amounts);
+                if let Some(extension) =
+                    self.extensions.find_extension_mut(target.get_usage_index())
+                {
+                    (extension.subtract_deltas(target.get_kind(), side, amount, count))
+                        .filter(|()| extension.sum_gross_parts(side) <= used_amount)
+                        .ok_or(DecodeError::Malformed("a release exceeds its reservation"))?;
+                }
+                usage.set_amount(side, used_amount, &mut self.large_amounts);
             }
             self.count_exceptions(target, 1);
         }

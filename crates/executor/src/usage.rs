@@ -90,6 +90,12 @@ impl UsageExtension {
         }
     }
 
+    /// Returns the part of the gross amount of `side` that refunds, sweeps and holds have reserved.
+    pub fn sum_gross_parts(&self, side: Side) -> u128 {
+        self.exempt_amounts[side as usize]
+            + if side == Side::Debit { self.placed_amount } else { 0 }
+    }
+
     /// Takes back `count` deltas of the gross `amount`. Returns `None` if they were not reserved.
     #[inline]
     pub fn subtract_deltas(
