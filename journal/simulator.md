@@ -58,6 +58,24 @@ its predecessor's.
 In 1 of 100,000 seeds, a leader's event loop took 316 ms per turn: too short for an election, but a commit ended only every second
 turn, and the handover after three of them came 2.2 s into the fault. A commit that is 250 ms late now counts twice.
 
+## Wallet runs
+
+Holds and settlements have runs of their own, so that the recorded seeds keep their workload. The checker takes a settlement's legs from its request and
+its parent, not from the record. A history has no order within a block, but the amounts do not depend on it: a request for a remainder must follow all
+others for its leg. Only a hold's final status does, when a capture and a refund with stated amounts exhaust it together. The checker first assumed one
+order, and failed 3 of 1,000 seeds for that.
+
+A restore through the `backup` crate needs threads and files. So the simulator gives the nodes a restorer of its own, which calls the executor's replay.
+
+| Found in | Bug | Fix |
+| --- | --- | --- |
+| 13 of the first 29 seeds | A request got `id_conflict` behind an undecided one with its key, which then left the key unused. | It waits for that outcome. |
+| Seed 9 | The client reported `payment_not_found`, resent the batch for a deferred neighbor, and the settlement committed. | That result waits for the rest of its batch. |
+| 6 of 56 seeds | The release in a capture of a transfer counted for period limits in the executor, but not in the checker or in a restore. | It counts everywhere. |
+| Most restores | Every restored transfer needed the client's search for old settlements. | A backup records where those end. |
+| Seed 1019 | Deferred demands for the next block left early, in the encoding of the current rules. If that block activated the rules with counts, its owners exited. | They leave early only under the latest rules. |
+| Seed 2563 | A miscomputed release took the reservation of a refund, and its owner overflowed. | The release is malformed. |
+
 ## Snapshot loops with many shards
 
 With 59 to 120 shards, 4 of 150 seeds did not recover within 60 s, and nodes copied up to 898 snapshots. The first guess was

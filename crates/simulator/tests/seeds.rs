@@ -49,6 +49,11 @@ fn wallet_runs_keep_every_promise_and_reach_their_probes() {
 }
 
 #[test]
+fn miscomputed_release_beside_a_refund_stops_only_its_row() {
+    assert!(run_wallet_seed(2563).probes.get_count(Probe::DetectedDivergence) > 0);
+}
+
+#[test]
 fn every_operation_gets_an_outcome_at_the_longest_block_interval() {
     let report = sweep_seeds(0..40, 2, 1, |seed| {
         run_modified_seed(seed, |parameters| {
