@@ -24,6 +24,8 @@ pub struct HeadWatch {
 #[derive(Clone, Copy, Default)]
 struct Observation {
     head_number: u64,
+    /// The other fields are then those of an earlier head.
+    is_head_corrupt: bool,
     seal: Option<Seal>,
     cluster_id: Option<ClusterId>,
     /// The lineage that this one was restored from.
@@ -40,7 +42,7 @@ impl HeadWatch {
         Ok(Self { archive, start_time: Instant::now(), observations })
     }
 
-    /// Fails if an earlier restore has replaced `lineage` with a cluster that has no head in this
+    /// Fails if an earlier restore may have replaced `lineage` with a cluster that has no head in this
     /// archive, because no seal would reach it. `cluster_id` is the cluster that `target` founds.
     pub fn check_successors(
         &self,
@@ -48,15 +50,26 @@ impl HeadWatch {
         target: &RestoreTarget,
         cluster_id: Option<ClusterId>,
     ) -> anyhow::Result<()> {
-        let observations = Vec::from_iter(self.iter_related(lineage).map(|(_, it)| it));
-        for observation in &observations {
+        if target.is_rehearsal {
+            return Ok(());
+        }
+        let observations = Vec::from_iter(self.iter_related(lineage));
+        for (related_lineage, observation) in &observations {
+            ensure!(
+                !observation.is_head_corrupt,
+                "archive object {related_lineage}/heads/{:012} is corrupt, and may be the seal of \
+                 an earlier restore, whose ledger could spend the same money. Put back a copy of \
+                 it, or pass --rehearsal for a trial copy. Only if no cluster that was restored \
+                 from this archive can run again, delete that object",
+                observation.head_number
+            );
             let Some(Seal::Restored { cluster_id: successor_id, .. }) = observation.seal else {
                 continue;
             };
-            let mut harmless_ids = (observations.iter().map(|it| it.cluster_id))
+            let mut harmless_ids = (observations.iter().map(|(_, it)| it.cluster_id))
                 .chain([cluster_id, target.abandoned_cluster]);
             ensure!(
-                target.is_rehearsal || harmless_ids.any(|id| id == Some(successor_id)),
+                harmless_ids.any(|id| id == Some(successor_id)),
                 "lineage {lineage} was already restored into cluster {successor_id}, which does not \
                  use this archive and cannot be fenced, so both ledgers could spend the same money. \
                  Restore that cluster's own backup, or repeat its restore if that failed, or pass \
@@ -122,10 +135,14 @@ fn list_lineages(archive: &Archive) -> anyhow::Result<Vec<Lineage>> {
 fn observe_lineage(archive: &Archive, lineage: Lineage) -> anyhow::Result<Observation> {
     let heads = Heads { archive, lineage };
     let head_number = heads.find_newest_number()?;
-    let head = heads.find_newest_intact_head()?.unwrap_or_default();
+    let (head, is_head_corrupt) = match (head_number > 0).then(|| heads.read_head(head_number)) {
+        Some(Err(error)) if error.is_object_loss() => (heads.find_newest_intact_head()?, true),
+        result => (result.transpose()?, false),
+    };
+    let head = head.unwrap_or_default();
     let cluster_id = head.ledger.as_ref().map(|ledger| ledger.cluster_id);
     let parent = head.ledger.and_then(|ledger| ledger.origin).map(|origin| origin.lineage);
-    Ok(Observation { head_number, seal: head.seal, cluster_id, parent })
+    Ok(Observation { head_number, is_head_corrupt, seal: head.seal, cluster_id, parent })
 }
 
 fn describe_running_ledger(lineage: Lineage) -> String {
