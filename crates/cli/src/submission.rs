@@ -38,7 +38,7 @@ pub async fn submit_operation(
     let stop_signal = listen_for_stop_signal()?;
     let (result, unknown_cause) = tokio::select! {
         results = client.submit_batch([Operation { id, body }].into_iter().collect()) => {
-            (results.get_result(0), results.get_unknown_cause().map(|cause| format!(" ({cause})")))
+            (results.get_result(0), results.get_unknown_cause().map(|cause| cause.to_string()))
         }
         () = stop_signal => (SubmitResult::Unknown, None),
     };
@@ -64,12 +64,16 @@ pub async fn submit_operation(
         }
         SubmitResult::Unknown => {
             let advice = "repeat the command with this --id, or run `mergeledger payment cancel`";
-            let cause = unknown_cause.unwrap_or_default();
+            let cause = unknown_cause.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
             (ExitStatus::Unknown, format!("unknown outcome{cause}; {advice}"))
         }
     };
     let line = format!("{}: {summary}", text.escape_debug());
-    print_submission_result(options, &ResultResponse::new(Some(text), &result), &line);
+    let mut response = ResultResponse::new(Some(text), &result);
+    if matches!(result, SubmitResult::Unknown) {
+        response.message = unknown_cause;
+    }
+    print_submission_result(options, &response, &line);
     Ok(status)
 }
 
