@@ -31,6 +31,12 @@ creates its successor and lists again. A head has a committed log position, the 
   Restarted nodes therefore open no replica, answer nothing and upload nothing.
 - **Tails.** A head is up to 1 s old. A snapshot from after the newest head has its position, and on real processes it spent 100 units a second time. So a recovered leader
   also lists the tails, and ends the ledger if one has a later block than its log.
+- **Upgrade.** An archive of 0.4.0 has neither heads nor tails. Old disks of 0.4.0 that started under 0.5.0 spent 100 units again, stayed `healthy`, and their first head fenced the current disks.
+  Without a head, the leader now lists the restore points too. With one it does not, because that listing grows by a name per hour.
+- **Waiver.** Old disks ran after `archive declare-gone`, and the archive returned. A node wrote a tail before the leader's next attempt ended the ledger. A restore joined
+  that tail to the original's blocks, and failed only because an account was overdrawn. The tail also fenced the current disks. A waived cluster now uploads nothing before its next head.
+- **Corrupt seal.** One byte appended to a seal let a second restore through, and both ledgers spent the same 100 units. A corrupt newest head now refuses every restore but a rehearsal.
+  The cost is a decision by the operator if it was a plain head. Writing each seal twice would avoid that, but fails silently if both are corrupt.
 - **Watch.** A snapshot that started within a second of its creation took the next head, and the running original was fenced. That is safe, but a copy must not stop
   production. A recovered leader now succeeds only a head that has stayed the newest for 2 s. The original's next head has a position that the copy lacks.
   Safety does not depend on the watch: the create-only write still decides.
@@ -72,4 +78,3 @@ creates its successor and lists again. A head has a committed log position, the 
 - A restore seals only the archive that it reads. It cannot see a restore from a copy of that archive or one by an earlier release, or fence a cluster of an earlier release before its upgrade.
 - A leader whose node file lacks `archive` writes no head.
 - A copy takes the lineage if the original writes no head during the watch, as when it is stopped. The original is then fenced.
-- A restore skips a corrupt newest head, and so a seal in it.

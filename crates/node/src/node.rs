@@ -650,7 +650,10 @@ impl Node {
                 Vec::from_iter(work.map(|work| Task::new(|| Completion::Log(Box::new(work())))))
             }
             Lane::Archive | Lane::ArchiveMaintenance => {
-                let lineage = self.sequencer.find_owned_lineage();
+                let lineage = match lane {
+                    Lane::Archive => self.sequencer.find_upload_lineage(),
+                    _ => self.sequencer.find_owned_lineage(),
+                };
                 let tasks = self.archiver.create_tasks(lane, lineage, replicas, context);
                 tasks.into_iter().map(Task::from).collect()
             }

@@ -71,9 +71,14 @@ impl Heads<'_> {
     }
 
     /// Returns the highest `BLOCK` of the objects `LINEAGE/tails/BLOCK-*`, or 0 if there is none.
-    pub fn find_last_tail_block(self) -> Result<BlockNumber, StorageError> {
+    /// If `newest_number` is 0, as before an upgrade to 0.5.0, the restore points count too.
+    pub fn find_last_block(self, newest_number: u64) -> Result<BlockNumber, StorageError> {
+        let mut names = self.list_names("tails")?;
+        if newest_number == 0 {
+            names.extend(self.list_names("backup/points")?);
+        }
         let parse_block = |name: &String| name.rsplit('/').next()?.split_once('-')?.0.parse().ok();
-        Ok(self.list_names("tails")?.iter().filter_map(parse_block).max().unwrap_or_default())
+        Ok(names.iter().filter_map(parse_block).max().unwrap_or_default())
     }
 
     /// The caller must have checked the head before `number`. After an error, the head may exist.

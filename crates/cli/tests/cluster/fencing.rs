@@ -19,7 +19,7 @@ use crate::backup::{
     SMALL_CLUSTER, create_backup, find_loss_option, get_archive_path, parse_block, read_files,
     restore_cluster,
 };
-use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
+use crate::harness::{BackgroundProcess, RecordedLoad, TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -88,7 +88,8 @@ fn assert_ledger_has_ended(cluster: &TestCluster, reason: &str) {
     wait_until("node 1 exports the end", || {
         cluster.send_http_get(NodeId(1), "/metrics").1.contains("mergeledger_ledger_ended 1")
     });
-    for arguments in [PAYMENT, "account get 1", "asset create --id 2 --code EUR --scale 2"] {
+    let asset_creation = "asset create --id 2 --code EUR --scale 2";
+    for arguments in [PAYMENT, &format!("--json {PAYMENT}"), "account get 1", asset_creation] {
         let output = cluster.run_command(arguments);
         assert!(!output.status.success() && format!("{output:?}").contains(reason), "{output:?}");
     }
@@ -150,6 +151,31 @@ fn old_disks_are_fenced_and_the_current_ones_still_own_the_ledger() {
     create_backup(&cluster);
 }
 
+/// Neither the disks nor the archive of a release before 0.5.0 have a head or a tail.
+#[test]
+fn old_disks_are_fenced_by_the_restore_points_of_an_archive_without_heads() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    stop_nodes(&cluster);
+    let (directory, archive) = (cluster.get_data_directory(NODES[0]), get_archive_path(&cluster));
+    copy_directory(&directory);
+    let node_file = format!("archive = {archive:?}\n{}", cluster.read_file("node-1.toml"));
+    cluster.write_file("node-1.toml", node_file);
+    cluster.restart_nodes();
+    cluster.run_json(PAYMENT);
+    create_backup(&cluster);
+    stop_nodes(&cluster);
+    for path in ["heads", "tails"].iter().flat_map(|name| list_objects(archive.as_ref(), name)) {
+        fs::remove_file(path).unwrap();
+    }
+
+    swap_with_copy(&directory);
+    let _processes = spawn_nodes(&cluster, &NODES[..1]);
+    wait_until("the node runs", || !cluster.get_node_statuses().is_empty());
+    assert_ledger_has_ended(&cluster, FENCED_REASON);
+    assert_eq!(list_objects(archive.as_ref(), "heads"), Vec::<PathBuf>::new());
+}
+
 /// See `journal/bug-safety-3-restore-loads-foreign-checkpoint.md`.
 #[test]
 fn copy_of_a_running_cluster_is_fenced_and_the_original_keeps_the_lineage() {
@@ -206,6 +232,28 @@ fn restart_without_the_archive_waits_for_an_operator() {
     }
 }
 
+/// Its disks may be old, and its blocks would then continue those of another copy.
+#[test]
+fn cluster_uploads_nothing_between_a_waiver_and_its_next_head() {
+    let cluster = start_origin(SMALL_CLUSTER);
+    stop_nodes(&cluster);
+    let archive = get_archive_path(&cluster);
+    let head = list_objects(archive.as_ref(), "heads").pop().unwrap();
+    let number: u64 = head.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // A directory with the next head's name fails only the writes of heads.
+    let directory = head.with_file_name(format!("{:012}", number + 1));
+    fs::create_dir(&directory).unwrap();
+    let list_uploads = || ["tails", "history"].map(|name| list_objects(archive.as_ref(), name));
+    let old_uploads = list_uploads();
+
+    cluster.restart_nodes_without_head(|| _ = cluster.run_json("archive declare-gone"));
+    cluster.run_json(PAYMENT);
+    cluster.run_text("backup create --timeout 3s", 1);
+    assert_eq!(list_uploads(), old_uploads);
+    fs::remove_dir(directory).unwrap();
+    create_backup(&cluster);
+}
+
 /// Submits contended payments until one gets no outcome, and returns the outcomes of the others.
 #[tokio::main]
 async fn pay_until_rejected(cluster: &TestCluster) -> Vec<(PaymentId, Outcome)> {
@@ -231,8 +279,11 @@ async fn pay_until_rejected(cluster: &TestCluster) -> Vec<(PaymentId, Outcome)> 
 #[test]
 fn seal_under_load_and_a_restore_into_other_shards_lose_nothing() {
     let origin = start_origin("--shards 4");
+    let load = RecordedLoad::start(&origin, "contended", 20);
     let seal = BackgroundProcess::spawn(&mut origin.create_command("--json backup seal"));
-    let outcomes = pay_until_rejected(&origin);
+    let mut outcomes = pay_until_rejected(&origin);
+    load.wait_for_exit();
+    outcomes.extend(origin.read_recorded_outcomes());
     let sealed_block = parse_block(&crate::harness::parse_output(seal.wait_for_output())["block"]);
     assert_eq!(parse_block(&origin.run_json("backup seal")["block"]), sealed_block);
     assert_ledger_has_ended(&origin, &format!("sealed at block {sealed_block}"));
@@ -355,6 +406,29 @@ fn second_restore_of_a_backup_of_stopped_nodes_is_refused() {
     stop_nodes(&origin);
     origin.run_json("backup create --archive archive --data-directory node-1/data");
     check_second_restore(&get_archive_path(&origin));
+}
+
+#[test]
+fn restore_is_refused_while_the_newest_head_is_corrupt() {
+    let origin = start_origin(SMALL_CLUSTER);
+    stop_nodes(&origin);
+    let archive = get_archive_path(&origin);
+    let options = find_restore_options(&archive);
+    let corrupt_newest_head = || {
+        let head = list_objects(archive.as_ref(), "heads").pop().unwrap();
+        fs::write(&head, "corrupt").unwrap();
+        let command = format!("local start --directory . {options}");
+        let text = TestCluster::create_directory().run_text(&command, 1);
+        let name = head.strip_prefix(&archive).unwrap().display();
+        assert!(text.contains(&format!("{name} is corrupt")), "{text}");
+        head
+    };
+    fs::remove_file(corrupt_newest_head()).unwrap();
+    let first = TestCluster::start(&options);
+    first.run_json(PAYMENT);
+    // This one is the seal of `first`.
+    corrupt_newest_head();
+    restore_cluster(&archive, SMALL_CLUSTER).0.run_json(PAYMENT);
 }
 
 #[test]

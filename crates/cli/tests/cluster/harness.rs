@@ -317,6 +317,11 @@ impl<'a> RecordedLoad<'a> {
         });
     }
 
+    /// Accepts any exit status.
+    pub fn wait_for_exit(self) {
+        self.process.wait_for_output();
+    }
+
     /// Waits for the end of the run, and requires that its own verification, `check` and `audit`
     /// all pass.
     pub fn assert_promises_hold(self) {

@@ -70,7 +70,7 @@ impl BackupSource {
         };
         Some(Self {
             node: *node,
-            lineage: sequencer.find_owned_lineage()?,
+            lineage: sequencer.find_upload_lineage()?,
             is_leader: sequencer.get_status().leader == Some(*node),
             config: Arc::clone(&feed.config),
             archive: Arc::clone(&feed.archive),

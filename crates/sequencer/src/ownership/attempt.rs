@@ -43,7 +43,7 @@ pub(super) enum Outcome {
     Observed {
         number: u64,
     },
-    /// A tail has `block`, which follows the last block of the attempt's state.
+    /// [`Heads::find_last_block`] returned `block`, which follows those of the attempt's state.
     LaterTail {
         head_number: u64,
         block: BlockNumber,
@@ -68,7 +68,7 @@ impl HeadAttempt {
             let is_recovered = self.state.ownership.head_check == HeadCheck::Pending;
             // Disks from after the newest head have its position, but can lack later blocks.
             if is_recovered {
-                let block = heads.find_last_tail_block()?;
+                let block = heads.find_last_block(newest_number)?;
                 if block > self.state.last_block {
                     return Ok(Outcome::LaterTail { head_number: newest_number, block });
                 }

@@ -51,6 +51,11 @@ impl Ownership {
         self.get_ledger_state() == LedgerState::Open
     }
 
+    /// After a waiver, the archive may belong to another copy of the cluster until a head is written.
+    pub fn permits_uploads(self) -> bool {
+        self.head_check == HeadCheck::Passed && self.get_ledger_state().owns_lineage()
+    }
+
     pub fn permits_cut(self, cut: &Cut) -> bool {
         self.accepts_operations()
             || (cut.ranges.is_empty() && self.get_ledger_state().owns_lineage())

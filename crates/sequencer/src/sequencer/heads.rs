@@ -36,7 +36,12 @@ impl Sequencer {
         self.follower.get_state().map(|it| it.ownership.get_ledger_state()).unwrap_or_default()
     }
 
-    /// Returns the lineage if the node may write below it in the archive.
+    /// Returns the lineage if the node may add blocks, checkpoints and restore points to it.
+    pub fn find_upload_lineage(&self) -> Option<Lineage> {
+        self.follower.get_state().filter(|state| state.ownership.permits_uploads())?.lineage
+    }
+
+    /// Returns the lineage if the node may verify and repair its recorded history in the archive.
     pub fn find_owned_lineage(&self) -> Option<Lineage> {
         self.follower.get_state()?.lineage.filter(|_| self.get_ledger_state().owns_lineage())
     }
