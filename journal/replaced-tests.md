@@ -39,3 +39,36 @@ that remove an assertion, a test, a constant or a duration. It judged deleted Ru
 | Payments during an archive failure | The fault starts after the first archived block. | Same duration and bounds. |
 | Closing recipe, future statements, import totals, host names | Assert the new refusals. | As strict. |
 | Node killed during a local deletion | The file name pattern has format 3's version field. | As strict. A pattern that matches nothing times out. |
+
+## From `d35f26b5` to `55302739`
+
+Another model, which wrote none of these changes, read the diffs of the test directories, the simulator, and the audit's unit tests. The verdicts are model-labelled.
+
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `seal_under_load_and_a_restore_into_other_shards_lose_nothing` | One client with one batch in flight replaced `bench`, whose call did not compile. | Restored: `bench --workload contended` runs beside that client, and both must find every outcome. |
+| `copy_that_lacks_one_upload_*`, `known_bug_copy_made_during_concurrent_uploads_*` | The copy must now lack a head, so it is 1 s older. The expected failure is deleted. | The promise is narrower: a copy with the current head is extended. Two new tests require that it causes no deletion. |
+| `copy_from_before_the_upgrade_of_an_idle_ledger_is_refused` | Deleted with the progress markers. | A copy without heads is refused only after the first head. No test mounts an outdated copy during the upgrade. |
+| `outdated_copy_is_extended_once_it_is_recreated` | `status` must name the cause, and `backup create` must only fail. | The error of `backup create` is no longer checked. |
+| `verification_reports_the_block_that_a_restore_reaches` | An unconfirmed checkpoint is ignored. A new test corrupts a confirmed one. | The new test accepts any earlier block, instead of the exact one. |
+| Corruption and scrub tests of history files | `list_files` omits `own-files`. | The scrub does not read that file. Its corruption is tested at one byte, and makes the node trust its files. |
+| `checkpoint_size_includes_unflushed_history`, `empty_blocks_and_checkpoints_create_no_segments` | Allow one more page. | Exactly the page of `own-files`. Other files have the same bound. |
+| Seeded runs | Even seeds have period caps and another date. | More coverage, but another workload for half of the seeds. |
+| IDs with two outcomes, in seeded runs (a later commit) | Ignores the count of a process that exited as diverged. | Its blocks are wrong by construction. All other processes and the clients' history are still checked. |
+
+### As strict, or without a mechanism to test
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_failed_row_beside_a_slow_follower_*`, `known_bug_reads_do_not_wait_*` | Require a wait, then a resumption. | Promise withdrawn. Same fault, load and bounds. The system test needs them in one run of 5 s within 60 s, and has no latency bound during the fault. |
+| `known_bug_object_that_is_corrupted_after_its_last_read_*` | Replaced by a system test of the verification age. | Promise withdrawn. The same corruption must be repaired within the maximum age. |
+| `known_bug_index_runs_of_another_history_*`, `known_bug_emptied_node_confirms_*`, `known_bug_congestion_*` | No longer expected failures. | Stricter. |
+| Three `commits_wait_*` checks in `load.rs`, `removal_waits_for_a_slow_repair` | Regain their gap and p99 bounds, or are restored. | Stricter. |
+| `ledger_that_had_an_archive_*`, `secrets_are_not_shown_*`, `index_passes_a_declared_loss_*`, `new_ids_in_the_ranges_of_deleted_blocks_*` | An operator ends the restart's wait for the archive. | Same assertions and durations. |
+| `emptied_archive_is_started_again` | Expects the error for a missing head. | As strict. |
+| `outdated_copy_of_the_archive_is_neither_*`, `mount_that_is_lost_*` | Compare contents instead of names. The mount is lost after the first head. | As strict or stricter. |
+| `idle_cluster_advances_its_archive_*`, `history_is_inherited_over_two_restores_*` | Permit new heads. | Every other object must be unchanged. |
+| `cluster_that_restarts_after_a_restore_*`, `cluster_that_was_paused_*` | Restore into the same archive, instead of a rehearsal. | Corrected: a rehearsal fences nothing. |
+| `files_have_fixed_bytes`, `convert_files`, `create_final_state`, `start_nodes`, wire samples | Follow the new file, entries and fixture. | As strict. |
