@@ -34,3 +34,5 @@ The other options were compared by reasoning alone.
 
 **Limits.** The list is trusted. A node without a readable one adopts the files that it finds, because it would otherwise discard its history after an upgrade or one bad sector.
 A foreign list beside its foreign segments and runs, but with the replica's own checkpoint, is not detected either. Both fall under a machine that lies about its history.
+On real processes, one of three nodes got all `shard-00000-*` files of a separately run copy, before either had a checkpoint. In two runs of two it reported the copy's mint, and in one a repeated mint committed again.
+Without the list, the same files were quarantined. `known_bug_foreign_files_with_their_list_are_trusted` is the expected failure.

@@ -4,7 +4,7 @@ use mergeledger_storage::*;
 use mergeledger_types::BlockNumber;
 
 use crate::archive::{MIXED_IDS, complete_index, create_archived_replica, create_deletion};
-use crate::chain::{Chain, IdKind};
+use crate::chain::{Chain, IdKind, list_ids};
 use crate::migration::{FileNaming, convert_files};
 use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, TINY_OPTIONS};
 
@@ -67,6 +67,24 @@ fn files_of_another_history_are_quarantined_and_repaired() {
             assert_quarantined(&replica, &names);
         }
     }
+}
+
+/// The remainder of independent-2.
+#[test]
+#[should_panic(expected = "the replica serves another history")]
+fn known_bug_foreign_files_with_their_list_are_trusted() {
+    let (chain, foreign_chain) = (generate_chain(3), generate_chain(4));
+    let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
+    let foreign = Replica::create_at_block(&foreign_chain, LAST_BLOCK, TINY_OPTIONS);
+    for suffix in [".index", ".segment"] {
+        remove_files(&replica, suffix);
+        copy_files(&foreign, &replica, suffix);
+    }
+    replica.disk.replace_files(OWN_FILES_NAME, &foreign.disk);
+    replica.restart().unwrap();
+    let ids = list_ids(&foreign_chain.blocks[0]);
+    let stored = replica.history.find_operations(&ids, replica.history.get_last_block());
+    assert!(stored.unwrap_or_default().is_empty(), "the replica serves another history");
 }
 
 #[test]
