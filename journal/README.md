@@ -415,4 +415,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
-[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md).
+[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
+[wallet-1](bug-wallet-1-captured-leg-is-not-netted.md),
+[wallet-2](bug-wallet-2-large-family-stalls-its-shard.md),
+[wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md).
