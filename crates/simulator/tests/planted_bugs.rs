@@ -311,9 +311,9 @@ fn release_that_restores_the_wrong_usage_is_a_wrong_read() {
 }
 
 #[test]
-fn restore_that_omits_captures_of_open_holds_is_reported() {
+fn restore_that_omits_captures_of_open_holds_fails_the_audit() {
     assert_wallet_bug_is_caught(
-        "the history breaks a promise",
+        "held amounts differ from the remainders",
         rule_bugs::PlantedBug::RestoreKeepsRemainder,
     );
 }
