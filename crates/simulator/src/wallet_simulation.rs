@@ -51,7 +51,11 @@ pub fn run_wallet_seed(seed: u64) -> RunReport {
             return report;
         }
         restore_count += 1;
-        let parameters = draw_parameters(ClusterId(1 + u128::from(restore_count)), &mut random);
+        let mut parameters = draw_parameters(ClusterId(1 + u128::from(restore_count)), &mut random);
+        // A shard archives one object per block, and must archive all restored history again.
+        if parameters.genesis.block_interval > Duration::from_secs(1) {
+            parameters.limits.archive.object_bytes = 1 << 16;
+        }
         cluster = cluster.restore_ledger(first_block, parameters, &mut random);
         traffic.move_to_cluster(&mut cluster);
     }
