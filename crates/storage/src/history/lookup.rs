@@ -63,7 +63,7 @@ pub(super) fn find_operations(
 ) -> Result<(Vec<(u32, StoredOperation)>, ArchiveSearch), StorageError> {
     let mut archive_search = ArchiveSearch::new(&view.catalog, &blocks)?;
     let mut search = CandidateSearch::new(files, view, blocks);
-    for mut list in QueryList::split_ids(ids, search.compute_key_range()) {
+    for mut list in QueryList::split_ids(ids, search.compute_key_range(ids.len())) {
         if search.search_memory_blocks(&list) {
             archive_search.add_dense_queries(files, &view.catalog, &mut list)?;
             search.search_segments(&mut list)?;
@@ -103,7 +103,7 @@ pub(super) fn find_unreadable_positions(
             .collect()
     };
     let mut search = CandidateSearch::new(files, view, blocks);
-    for mut list in QueryList::split_ids(ids, search.compute_key_range()) {
+    for mut list in QueryList::split_ids(ids, search.compute_key_range(ids.len())) {
         if search.search_memory_blocks(&list)
             && search.search_segments(&mut list).and_then(|()| search.search_index(list)).is_err()
         {
@@ -147,7 +147,7 @@ pub(super) fn find_operations_in_memory(
 ) -> MemoryLookup {
     let mut screening = Screening::new(files, blocks.clone(), CandidateResolver::new(ids));
     let mut search = CandidateSearch::new(files, view, blocks);
-    for list in QueryList::split_ids(ids, search.compute_key_range()) {
+    for list in QueryList::split_ids(ids, search.compute_key_range(ids.len())) {
         if search.search_memory_blocks(&list) {
             screening.screen_flushed_blocks(view, list);
         }
@@ -200,9 +200,11 @@ impl<'a> CandidateSearch<'a> {
     }
 
     /// Returns a range that contains every ID of the searched blocks. Most new time-ordered IDs are
-    /// above that of a few recent blocks, and need no hash.
-    fn compute_key_range(&self) -> KeyRange {
-        if *self.blocks.start() <= self.view.segments.get_last_block() {
+    /// above that of a few recent blocks, and need no hash. Its cost is bounded by `id_count`.
+    fn compute_key_range(&self, id_count: usize) -> KeyRange {
+        if *self.blocks.start() <= self.view.segments.get_last_block()
+            || self.memory_blocks.len() > id_count
+        {
             return KeyRange::FULL;
         }
         let mut range = KeyRange::EMPTY;
@@ -222,8 +224,7 @@ impl<'a> CandidateSearch<'a> {
             return false;
         }
         let (view, queries, bounds) = (self.view, list.get_queries(), list.get_bounds());
-        let blocks = self.memory_blocks.iter().map(|block| &**block);
-        let blocks = blocks.filter(|block| block.get_id_range().intersects_range(bounds));
+        let blocks = self.memory_blocks;
         let mut probe_block = |block: &MemoryBlock, queries: &[Query]| {
             let header = &block.encoded.header;
             let filters = [
@@ -235,11 +236,12 @@ impl<'a> CandidateSearch<'a> {
             }
         };
         // The holder of the lock may have a lower priority, so no lookup waits for it.
-        match view.window_filter.try_lock() {
-            Some(mut filter) => {
-                filter.visit_blocks(&view.memory_blocks, blocks.collect(), queries, probe_block)
+        match view.window_index.try_lock() {
+            Some(mut index) => {
+                index.record_lookup(&view.memory_blocks, blocks, queries.len(), bounds);
+                index.visit_blocks(blocks, queries, probe_block)
             }
-            None => blocks.for_each(|block| probe_block(block, queries)),
+            None => blocks.iter().for_each(|block| probe_block(block, queries)),
         }
         *self.blocks.start() <= self.view.segments.get_last_block()
     }

@@ -48,7 +48,7 @@ mod sort;
 mod state;
 mod tail;
 mod version_check;
-mod window_filter;
+mod window_index;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -15,7 +15,7 @@ use super::files::BlockRange;
 use super::index::Run;
 use super::segment::Segment;
 use super::segment_list::SegmentList;
-use super::window_filter::WindowFilter;
+use super::window_index::WindowIndex;
 
 /// Every non-empty block up to `last_block` is in exactly one of `catalog`, `segments` and
 /// `memory_blocks`.
@@ -31,7 +31,7 @@ pub(super) struct View {
     /// The non-empty blocks after the last segment, in order.
     pub memory_blocks: Arc<Vec<Arc<MemoryBlock>>>,
     /// Shared by all views of the shard.
-    pub window_filter: Arc<Mutex<WindowFilter>>,
+    pub window_index: Arc<Mutex<WindowIndex>>,
 }
 
 impl View {
