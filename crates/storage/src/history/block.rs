@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
 use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK, get_id_key};
-use super::page::{Page, PageSections, RowFormat, encode_pages};
+use super::page::{BodyOffsets, Page, PageSections, RowFormat, encode_pages};
 
 /// The typical encoded size of a plain transfer, rounded up.
 pub(super) const OPERATION_BYTES: usize = 32;
@@ -31,8 +31,8 @@ pub(super) struct BlockHeader {
 }
 
 impl BlockHeader {
-    pub fn select_page(&self, hash: IdHash) -> Extent {
-        self.pages[hash.select_bucket(self.pages.len())]
+    pub fn select_page_index(&self, hash: IdHash) -> usize {
+        hash.select_bucket(self.pages.len())
     }
 
     pub fn get_body_bytes(&self) -> u64 {
@@ -102,6 +102,8 @@ pub(super) struct MemoryBlock {
     pub outlier_filter: Vec<u8>,
     /// Contains the IDs of all outliers.
     pub outlier_range: KeyRange,
+    /// By page, so that a lookup decodes only its own body. Empty in a loaded block.
+    body_offsets: Vec<BodyOffsets>,
 }
 
 impl MemoryBlock {
@@ -119,7 +121,7 @@ impl MemoryBlock {
                 }
             }
         });
-        let pages = encode_pages(decided, &row_format, &hashes);
+        let (pages, body_offsets) = encode_pages(decided, &row_format, &hashes);
         let mut outliers = Vec::with_capacity(outlier_count);
         if outlier_count > 0 {
             let mut ids = rows.iter().map(|row| row.id);
@@ -146,7 +148,7 @@ impl MemoryBlock {
             filter: Extent::new(0, &body),
             pages: pages.iter().map(|sections| append_page(sections, &mut body)).collect(),
         };
-        Self::new(EncodedBlock { header, body: body.into() }, outliers)
+        Self::new(EncodedBlock { header, body: body.into() }, outliers, body_offsets)
     }
 
     /// Validates a block from a checkpoint or a sibling, so that later reads of it cannot fail.
@@ -163,15 +165,34 @@ impl MemoryBlock {
         {
             return Err(DecodeError::Malformed("the pages do not have operation_count operations"));
         }
-        encoded.collect_outliers().map(|outliers| Self::new(encoded, outliers))
+        encoded.collect_outliers().map(|outliers| Self::new(encoded, outliers, Vec::new()))
     }
 
-    fn new(encoded: EncodedBlock, mut outliers: Vec<IndexEntry>) -> Self {
+    fn new(
+        encoded: EncodedBlock,
+        mut outliers: Vec<IndexEntry>,
+        body_offsets: Vec<BodyOffsets>,
+    ) -> Self {
         outliers.shrink_to_fit();
         let outlier_filter = build_filter(outliers.iter().map(|entry| entry.get_hash()));
         let mut range = KeyRange::EMPTY;
         outliers.iter().for_each(|entry| range.include_key(entry.0));
-        Self { encoded, outliers, outlier_filter, outlier_range: range.to_index_range() }
+        Self {
+            encoded,
+            outliers,
+            outlier_filter,
+            outlier_range: range.to_index_range(),
+            body_offsets,
+        }
+    }
+
+    pub fn parse_page(&self, page_index: usize) -> Page<'_> {
+        let page = self.encoded.parse_page(self.encoded.header.pages[page_index]);
+        let page = page.expect("a page in memory is well-formed");
+        match self.body_offsets.get(page_index) {
+            Some(offsets) => page.with_body_offsets(offsets),
+            None => page,
+        }
     }
 
     pub fn get_block(&self) -> BlockNumber {
@@ -196,20 +217,20 @@ impl MemoryBlock {
             return self.outliers.iter().map(|entry| entry.get_hash()).collect();
         }
         let mut hashes = Vec::with_capacity(self.get_id_count());
-        for &page in &header.pages {
-            let page = self.encoded.parse_page(page).expect("a page in memory is well-formed");
-            hashes.extend(page.iter_ids().map(IdHash::new));
+        for page_index in 0..header.pages.len() {
+            hashes.extend(self.parse_page(page_index).iter_ids().map(IdHash::new));
         }
         hashes
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let Self { encoded, outliers, outlier_filter, .. } = self;
+        let Self { encoded, outliers, outlier_filter, body_offsets, .. } = self;
         size_of::<Self>()
             + encoded.body.len()
             + size_of_val(&encoded.header.pages[..])
             + size_of_val(&outliers[..])
             + outlier_filter.len()
+            + body_offsets.iter().map(|offsets| size_of_val(&offsets[..])).sum::<usize>()
     }
 }
 
@@ -285,13 +306,14 @@ mod tests {
             prop_assert_eq!(list_sorted_records(&decoded), list_sorted_records(&decided));
             original.outliers.sort();
             loaded.outliers.sort();
-            prop_assert_eq!(loaded.outliers, original.outliers);
+            prop_assert_eq!(&loaded.outliers, &original.outliers);
             for record in list_sorted_records(&decided) {
                 let id = record.operation.id;
-                let extent = loaded.encoded.header.select_page(IdHash::new(id));
-                let mut page = loaded.encoded.parse_page(extent).unwrap();
-                let found = page.decode_record(page.find_index(id).unwrap(), id, decided.block);
-                prop_assert_eq!(found, Ok(record));
+                for block in [&original, &loaded] {
+                    let mut page = block.parse_page(block.encoded.header.select_page_index(IdHash::new(id)));
+                    let found = page.decode_record(page.find_index(id).unwrap(), id, decided.block);
+                    prop_assert_eq!(found.as_ref(), Ok(&record));
+                }
             }
         }
 

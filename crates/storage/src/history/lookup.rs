@@ -354,9 +354,9 @@ impl<'a> CandidateResolver<'a> {
     fn resolve_in_memory(&mut self, blocks: &[Arc<MemoryBlock>], candidates: &[Candidate]) {
         for group in group_by_block(candidates) {
             let index = blocks.binary_search_by_key(&group[0].block, |block| block.get_block());
-            let block = &blocks[index.expect("a candidate's block is not empty")].encoded;
-            for (page, group) in group_by_page(&block.header, group) {
-                let result = block.parse_page(page).and_then(|page| self.search_page(page, group));
+            let block = &blocks[index.expect("a candidate's block is not empty")];
+            for (page_index, group) in group_by_page(&block.encoded.header, group) {
+                let result = self.search_page(block.parse_page(page_index), group);
                 result.expect("a page in memory is well-formed");
             }
         }
@@ -418,28 +418,29 @@ pub(super) fn select_pages<'a>(
     for group in group_by_block(candidates) {
         let index = blocks.binary_search_by_key(&group[0].block, |block| block.header.block);
         let block = &blocks[index.expect("a candidate's block is not empty")];
-        for (page, group) in group_by_page(&block.header, group) {
-            pages.push(page.add_offset(block.body_offset));
+        for (page_index, group) in group_by_page(&block.header, group) {
+            pages.push(block.header.pages[page_index].add_offset(block.body_offset));
             page_candidates.push((block.header.row_format, group));
         }
     }
     (pages, page_candidates)
 }
 
-/// `candidates` must be sorted, so one for the whole block is the first.
+/// Yields each page's index and candidates. `candidates` must be sorted, so one for the whole block
+/// is the first.
 fn group_by_page<'a>(
     header: &BlockHeader,
     candidates: &'a [Candidate],
-) -> impl Iterator<Item = (Extent, &'a [Candidate])> {
+) -> impl Iterator<Item = (usize, &'a [Candidate])> {
     let (all_pages, hashed_candidates) = match candidates[0].hash {
-        None => (&header.pages[..], &[][..]),
-        Some(_) => (&[][..], candidates),
+        None => (0..header.pages.len(), &[][..]),
+        Some(_) => (0..0, candidates),
     };
     let select_page = |candidate: &Candidate| {
-        header.select_page(candidate.hash.expect("only the first candidate can lack a hash"))
+        header.select_page_index(candidate.hash.expect("only the first candidate can lack a hash"))
     };
     let groups = hashed_candidates
-        .chunk_by(move |left, right| select_page(left).offset == select_page(right).offset)
+        .chunk_by(move |left, right| select_page(left) == select_page(right))
         .map(move |group| (select_page(&group[0]), group));
-    all_pages.iter().map(|&page| (page, &candidates[..1])).chain(groups)
+    all_pages.map(|page_index| (page_index, &candidates[..1])).chain(groups)
 }

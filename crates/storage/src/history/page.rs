@@ -13,6 +13,8 @@
 
 mod annotations;
 
+use std::borrow::Cow;
+
 use mergeledger_protocol::body::{decode_body, decode_body_into, encode_body, skip_body};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Body, DecidedBlock, Leg};
@@ -117,6 +119,8 @@ const TYPICAL_LEG_BYTES: usize = 24;
 
 /// The concatenation of a page's sections is the page.
 pub(super) type PageSections = [Vec<u8>; 4];
+/// The offset of each body of a page from its first body. It is not stored.
+pub(super) type BodyOffsets = Vec<u32>;
 
 /// Fills all pages in one scan, because reading the rows in page order would miss the cache for
 /// each. `hashes` are those of the rows of `decided`.
@@ -124,7 +128,7 @@ pub(super) fn encode_pages(
     decided: &DecidedBlock,
     format: &RowFormat,
     hashes: &[IdHash],
-) -> Vec<PageSections> {
+) -> (Vec<PageSections>, Vec<BodyOffsets>) {
     let (operations, rows) = (&decided.operations, decided.operations.get_rows());
     assert_eq!(hashes.len(), rows.len(), "hash count of block {}", decided.block);
     let encoder = RowEncoder {
@@ -145,7 +149,7 @@ pub(super) fn encode_pages(
     if operations.may_have_actors() || !decided.actual_legs.is_empty() {
         distribute_annotations(decided, hashes, &mut pages);
     }
-    pages.into_iter().map(|page| page.into_sections(format)).collect()
+    pages.into_iter().map(|page| page.into_sections(format)).unzip()
 }
 
 fn distribute_annotations(decided: &DecidedBlock, hashes: &[IdHash], pages: &mut [PageBuilder]) {
@@ -180,6 +184,7 @@ impl RowEncoder {
                 self.push_row(split_transfer(row.id, leg), &mut page.plain);
             } else {
                 self.push_row(split_id(row.id), &mut page.extended);
+                page.body_offsets.push(page.bodies.len() as u32);
                 encode_body(operations.get_body(row), &mut page.bodies);
             }
         }
@@ -214,6 +219,7 @@ struct PageBuilder {
     plain: RowSection,
     extended: RowSection,
     bodies: Vec<u8>,
+    body_offsets: BodyOffsets,
 }
 
 impl PageBuilder {
@@ -231,6 +237,7 @@ impl PageBuilder {
             plain: create_section(row_count * format.get_row_bytes()),
             extended: create_section(extended_count * format.get_field_offset(ID_FIELD_COUNT)),
             bodies: Vec::with_capacity(leg_count * TYPICAL_LEG_BYTES),
+            body_offsets: Vec::with_capacity(extended_count),
         }
     }
 
@@ -238,8 +245,8 @@ impl PageBuilder {
         if row.get_plain_leg().is_some() { &mut self.plain } else { &mut self.extended }
     }
 
-    fn into_sections(self, format: &RowFormat) -> PageSections {
-        let Self { mut plain, mut extended, bodies } = self;
+    fn into_sections(self, format: &RowFormat) -> (PageSections, BodyOffsets) {
+        let Self { mut plain, mut extended, bodies, body_offsets } = self;
         plain.bytes.truncate(plain.row_count as usize * format.get_row_bytes());
         let id_bytes = format.get_field_offset(ID_FIELD_COUNT);
         extended.bytes.truncate(extended.row_count as usize * id_bytes);
@@ -250,7 +257,7 @@ impl PageBuilder {
         let mut header =
             encode(&(u64::from(plain.row_count) | flag, extended.row_count, plain.refusals));
         header.extend(annotations.unwrap_or_default());
-        [header, plain.bytes, extended.bytes, bodies]
+        ([header, plain.bytes, extended.bytes, bodies], body_offsets)
     }
 }
 
@@ -265,9 +272,9 @@ pub(super) struct Page<'a> {
     plain_rows: &'a [u8],
     extended_rows: &'a [u8],
     bodies: &'a [u8],
-    /// The bodies after the first, as far as lookups have decoded them. Without this, a replay of
-    /// a whole page would decode a quadratic number of bodies.
-    later_bodies: Vec<&'a [u8]>,
+    /// The encoder's, or as far as lookups have skipped bodies. Without this, a replay of a whole
+    /// page would decode a quadratic number of bodies.
+    body_offsets: Cow<'a, [u32]>,
 }
 
 impl<'a> Page<'a> {
@@ -299,8 +306,14 @@ impl<'a> Page<'a> {
             plain_rows: bytes,
             extended_rows,
             bodies,
-            later_bodies: Vec::new(),
+            body_offsets: Cow::Borrowed(&[0]),
         })
+    }
+
+    /// `body_offsets` must be those that [`encode_pages`] returned for this page.
+    pub fn with_body_offsets(self, body_offsets: &'a [u32]) -> Self {
+        assert_eq!(body_offsets.len(), self.extended_count, "body offset count");
+        Self { body_offsets: Cow::Borrowed(body_offsets), ..self }
     }
 
     /// Returns the record at `index`, which must have `id`.
@@ -339,13 +352,16 @@ impl<'a> Page<'a> {
     }
 
     fn find_body(&mut self, index: usize) -> Result<&'a [u8], DecodeError> {
-        self.later_bodies.reserve(index.saturating_sub(self.later_bodies.len()));
-        while self.later_bodies.len() < index {
-            let mut bodies = self.later_bodies.last().copied().unwrap_or(self.bodies);
-            skip_body(&mut bodies)?;
-            self.later_bodies.push(bodies);
+        if index >= self.body_offsets.len() {
+            let offsets = self.body_offsets.to_mut();
+            let mut bodies = &self.bodies[offsets[offsets.len() - 1] as usize..];
+            offsets.reserve(index + 1 - offsets.len());
+            while offsets.len() <= index {
+                skip_body(&mut bodies)?;
+                offsets.push((self.bodies.len() - bodies.len()) as u32);
+            }
         }
-        Ok(self.later_bodies[..index].last().copied().unwrap_or(self.bodies))
+        Ok(&self.bodies[self.body_offsets[index] as usize..])
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> {

@@ -6,6 +6,8 @@
 //! | the length of the next part | a varint |
 //! | the index and the actual legs of each row that has them, ascending | postcard |
 
+use std::cmp::Ordering;
+
 use mergeledger_protocol::packed::{PackedColumn, encode_packed};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{ActorId, DecidedBlock, Leg, Legs};
@@ -67,10 +69,12 @@ impl<'a> Annotations<'a> {
     }
 
     pub fn find_actual_legs(&self, index: usize) -> Result<Option<Legs>, DecodeError> {
-        for entry in self.iter_actual_legs() {
-            let (entry_index, legs) = entry?;
-            if entry_index as usize >= index {
-                return Ok((entry_index as usize == index).then_some(legs));
+        let mut input = self.actual_legs;
+        while !input.is_empty() {
+            match (decode_prefix::<u32>(&mut input)? as usize).cmp(&index) {
+                Ordering::Less => skip_legs(&mut input)?,
+                Ordering::Equal => return decode_prefix(&mut input).map(Some),
+                Ordering::Greater => break,
             }
         }
         Ok(None)
@@ -84,16 +88,22 @@ impl<'a> Annotations<'a> {
     ) -> Result<(), DecodeError> {
         let actors = self.actors.iter_values().map(|value| ActorId(value as u32));
         block.operations.set_actors(first_index as usize, actors);
-        for entry in self.iter_actual_legs() {
-            let (index, legs) = entry?;
+        let mut input = self.actual_legs;
+        while !input.is_empty() {
+            let (index, legs): (u32, Legs) = decode_prefix(&mut input)?;
             block.actual_legs.push((first_index.saturating_add(index), legs));
         }
         Ok(())
     }
+}
 
-    /// The caller must stop at the first error.
-    fn iter_actual_legs(&self) -> impl Iterator<Item = Result<(u32, Legs), DecodeError>> {
-        let mut input = self.actual_legs;
-        std::iter::from_fn(move || (!input.is_empty()).then(|| decode_prefix(&mut input)))
+/// Advances `input` past one postcard [`Legs`], which is a count and then four varints per leg.
+fn skip_legs(input: &mut &[u8]) -> Result<(), DecodeError> {
+    const VARINTS_PER_LEG: usize = 4;
+    let mut varint_count = decode_prefix::<usize>(input)?.saturating_mul(VARINTS_PER_LEG);
+    while varint_count > 0 {
+        let &byte = input.split_off_first().ok_or(DecodeError::Truncated)?;
+        varint_count -= usize::from(byte < 0x80);
     }
+    Ok(())
 }
