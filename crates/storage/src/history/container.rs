@@ -12,7 +12,7 @@
 
 use std::{cell::OnceCell, io, sync::Arc};
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use mergeledger_protocol::{decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -201,9 +201,32 @@ impl<'a> ContainerReader<'a> {
         Ok(bytes)
     }
 
-    /// Visits each section with its index in `extents`, which must be sorted by offset. Sections
-    /// that are close together share one read.
+    /// Visits each section with its index in `extents`, which must be sorted by offset.
     pub fn visit_sections(
+        &self,
+        extents: &[Extent],
+        mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let cached_sections = self.find_cached_suffix(extents);
+        let read_count = extents.len() - cached_sections.len();
+        self.visit_stored_sections(&extents[..read_count], &mut visit)?;
+        let mut sections = (read_count..).zip(cached_sections.iter().rev());
+        sections.try_for_each(|(index, section)| visit(index, section))
+    }
+
+    /// Returns the verified sections at the end of `extents` that the copy of a recent file has, last
+    /// first. They need no descriptor and no buffer.
+    fn find_cached_suffix(&self, extents: &[Extent]) -> Vec<Bytes> {
+        if self.is_uncached || extents.is_empty() {
+            return Vec::new();
+        }
+        let name = self.format_name();
+        let find_section = |&extent| self.files.find_cached_section(&name, extent);
+        extents.iter().rev().map_while(find_section).collect()
+    }
+
+    /// Sections that are close together share one read.
+    fn visit_stored_sections(
         &self,
         extents: &[Extent],
         mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, atomic::AtomicBool};
 
+use bytes::Bytes;
 use mergeledger_types::{BlockNumber, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,11 @@ use super::file_table::FileTable;
 use super::index::IndexMemory;
 use super::own_files::OwnFiles;
 use super::segment_merge::MergeThrottle;
-use super::{HistoryOptions, cache::Cache, container::ContainerReader};
+use super::{
+    HistoryOptions,
+    cache::Cache,
+    container::{ContainerReader, Extent},
+};
 use crate::{Disk, ObjectStore, StorageError};
 
 /// An inclusive range of blocks.
@@ -145,6 +150,13 @@ impl ShardFiles {
 
     pub fn parse_name(&self, name: &str) -> Option<FileKind> {
         FileName::parse(name).filter(|name| name.shard == self.shard).map(|name| name.kind)
+    }
+
+    /// Returns the section from the copy of the recent file `name`, if its checksum matches. A repair
+    /// may replace that file at any time.
+    pub fn find_cached_section(&self, name: &str, extent: Extent) -> Option<Bytes> {
+        let bytes = self.disk.find_cached_bytes(name, extent.offset..extent.get_end())?;
+        extent.verify_in(&bytes, extent.offset).is_some().then_some(bytes)
     }
 
     pub fn create_reader(&self, kind: FileKind) -> ContainerReader<'_> {

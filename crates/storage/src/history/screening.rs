@@ -135,7 +135,6 @@ impl<'a> Screening<'a> {
         self.search_cached_pages(name, &directory, &candidates);
     }
 
-    /// A repair may replace the file `name` at any time, so each page is verified.
     fn search_cached_pages(
         &mut self,
         name: &str,
@@ -144,9 +143,8 @@ impl<'a> Screening<'a> {
     ) {
         let (extents, groups) = select_pages(directory, candidates);
         for (extent, (format, group)) in extents.into_iter().zip(groups) {
-            let bytes = self.files.disk.find_cached_bytes(name, extent.offset..extent.get_end());
-            let bytes = bytes.as_ref().and_then(|bytes| extent.verify_in(bytes, extent.offset));
-            let page = bytes.and_then(|bytes| Page::parse(format, bytes).ok());
+            let bytes = self.files.find_cached_section(name, extent);
+            let page = bytes.as_ref().and_then(|bytes| Page::parse(format, bytes).ok());
             match page.map(|page| self.resolver.search_page(page, group)) {
                 Some(Ok(())) => self.remaining_candidate_count -= group.len(),
                 _ => self.add_candidate_positions(group),
