@@ -3,6 +3,8 @@
 //! The body is a filter over the IDs in the dense range, followed by the pages. The header locates
 //! and checksums each of them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{BlockNumber, DecidedBlock};
@@ -234,6 +236,16 @@ impl MemoryBlock {
     }
 }
 
+/// Returns how many of the ascending `blocks` are at most `last_block`. Each step of a binary search
+/// misses the cache, so it searches only the indices that empty blocks leave uncertain.
+pub(super) fn count_blocks_through(blocks: &[Arc<MemoryBlock>], last_block: BlockNumber) -> usize {
+    let (Some(oldest), Some(newest)) = (blocks.first(), blocks.last()) else { return 0 };
+    let clamp_count = |count: u64| count.min(blocks.len() as u64) as usize;
+    let start = blocks.len() - clamp_count(newest.get_block().0.saturating_sub(last_block.0));
+    let end = clamp_count(last_block.0.saturating_add(1).saturating_sub(oldest.get_block().0));
+    start + blocks[start..end].partition_point(|block| block.get_block() <= last_block)
+}
+
 fn append_page(sections: &PageSections, body: &mut Vec<u8>) -> Extent {
     let offset = body.len();
     sections.iter().for_each(|section| body.extend_from_slice(section));
@@ -298,6 +310,18 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn block_count_is_exact_with_any_empty_blocks(numbers in prop::collection::btree_set(1..20_u64, 0..20)) {
+            let blocks = Vec::from_iter(numbers.iter().map(|&number| {
+                let operation = Operation { id: PaymentId(1), body: Body::Cancel };
+                let decided = DecidedBlock::new(BlockNumber(number), 0, [operation].into_iter().collect());
+                Arc::new(MemoryBlock::encode(&decided, KeyRange::EMPTY))
+            }));
+            for last in (0..22).chain([u64::MAX]) {
+                prop_assert_eq!(count_blocks_through(&blocks, BlockNumber(last)), numbers.range(..=last).count());
+            }
+        }
+
         #[test]
         fn block_round_trips(decided in generate_block(), first: u128, last: u128) {
             let mut original = MemoryBlock::encode(&decided, KeyRange { first, last });

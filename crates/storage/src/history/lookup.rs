@@ -10,7 +10,7 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
 use super::archive::ArchiveSearch;
-use super::block::{BlockHeader, MemoryBlock};
+use super::block::{BlockHeader, MemoryBlock, count_blocks_through};
 use super::candidates::{Candidate, CandidateList, group_by_block};
 use super::container::Extent;
 use super::files::{BlockRange, ShardFiles};
@@ -192,8 +192,7 @@ impl<'a> CandidateSearch<'a> {
     fn new(files: &'a ShardFiles, view: &'a View, blocks: RangeInclusive<BlockNumber>) -> Self {
         assert!(files.has_index, "shard {} was opened without its index", files.shard);
         let memory_blocks = view.get_memory_blocks_through(*blocks.end());
-        let earlier_count =
-            memory_blocks.partition_point(|block| block.get_block() < *blocks.start());
+        let earlier_count = count_blocks_through(memory_blocks, blocks.start().saturating_sub(1));
         let memory_blocks = &memory_blocks[earlier_count..];
         let (candidates, last_read_range) = (CandidateList::default(), KeyRange::FULL);
         Self { files, view, blocks, memory_blocks, candidates, last_read_range }
@@ -353,8 +352,9 @@ impl<'a> CandidateResolver<'a> {
 
     fn resolve_in_memory(&mut self, blocks: &[Arc<MemoryBlock>], candidates: &[Candidate]) {
         for group in group_by_block(candidates) {
-            let index = blocks.binary_search_by_key(&group[0].block, |block| block.get_block());
-            let block = &blocks[index.expect("a candidate's block is not empty")];
+            let block = blocks[..count_blocks_through(blocks, group[0].block)].last();
+            let block = block.filter(|block| block.get_block() == group[0].block);
+            let block = block.expect("a candidate's block is not empty");
             for (page_index, group) in group_by_page(&block.encoded.header, group) {
                 let result = self.search_page(block.parse_page(page_index), group);
                 result.expect("a page in memory is well-formed");

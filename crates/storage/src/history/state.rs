@@ -9,7 +9,7 @@ use mergeledger_types::BlockNumber;
 use parking_lot::Mutex;
 
 use super::archive::Catalog;
-use super::block::MemoryBlock;
+use super::block::{MemoryBlock, count_blocks_through};
 use super::dense_range::RecentRanges;
 use super::files::BlockRange;
 use super::index::Run;
@@ -36,8 +36,7 @@ pub(super) struct View {
 
 impl View {
     pub fn get_memory_blocks_through(&self, last_block: BlockNumber) -> &[Arc<MemoryBlock>] {
-        let blocks = &self.memory_blocks;
-        &blocks[..blocks.partition_point(|block| block.get_block() <= last_block)]
+        &self.memory_blocks[..count_blocks_through(&self.memory_blocks, last_block)]
     }
 
     /// A merged run would claim the blocks between its inputs, so none may follow unindexed ones.
