@@ -16,7 +16,7 @@ concurrently, once unless stated. Differences under 20% are noise.
 | --- | --- | --- | --- | --- |
 | The filter of unflushed outliers | 41 | 41 | 37 | It also costs each append 10 to 20 ns. |
 | Only the blocks' own filters | 17 | 30 | 78 | The writer, which searches all memory blocks, pays up to 48 ns more. |
-| **A rolling filter of all IDs, which lookups fill** | 30 | 32 | 35 | Chosen. It exists only while lookups would make over five probes per appended ID. |
+| **A rolling filter of all IDs, which lookups fill** | 30 | 32 | 35 | Chosen, and now a [hash table](small-lookups.md). It exists only while lookups would make over five probes per appended ID. |
 | **The same, loading its cache lines in order first** | | 23 against 33 | 30 against 35 | Kept. A separate run. |
 | An exact table, which each append updates | | | | Not built: several times the memory, and `peak` would pay for it without a backlog. |
 
