@@ -25,16 +25,17 @@ as the median and the maximum of three runs. All versions ran concurrently. Each
 | Holds and settlements of stored pages are skipped by counting varints | 3,798; 4,025 | 8,516; 9,135 | 1,027; 1,087 | Rejected: 5%, for a second description of their layout |
 | Block numbers narrow the binary search for a memory block | 3,780; 3,986 | 9,415; 9,781 | 1,009; 1,051 | Kept for the nodes' profile: `get_block` fell from 107 samples to 33 |
 
-Three local nodes, `national` with 2M accounts at 50,000/s, built without LTO. Samples in 10 s at 499 Hz, one run each:
+Three local nodes, `national` with 2M accounts at 50,000/s, built without LTO. Samples in 10 s at 499 Hz, for each run. The first and
+the last version alternated. The first run of "Before" was overloaded, and `bench` reported no run as sustained.
 
 | Version | `historyquery` | `idcheck` | Node cores |
 | --- | --- | --- | --- |
-| Before | 3,005 | 539 | 2.81 |
+| Before | 3,005; 4,075; 3,441 | 539; 927; 735 | 2.81; 3.38; 3.15 |
 | The hash table | 2,395 | 334 | 2.79 |
 | Also the body offsets and the reads in place | 1,342 | 378 | 2.59 |
-| Also the narrowed search | 1,591 | 386 | 2.57 |
+| Also the narrowed search | 1,591; 1,399; 1,606 | 386; 387; 392 | 2.57; 2.60; 2.64 |
 
-The last two rows differ by more than that change can explain, so single runs vary by at least 15%.
+The narrowed search's gain is below the variation between runs.
 
 ## What the hash table costs
 
