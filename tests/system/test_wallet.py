@@ -145,7 +145,6 @@ def test_cost_of_captures_does_not_grow_with_the_refusals_of_their_hold():
     check_promise(last_ticks < 6 * first_ticks, message)
 
 
-@pytest.mark.known_bug("wallet-3")
 @pytest.mark.resources(seconds=30)
 def test_idle_http2_connection_does_not_delay_the_stop_of_a_gateway():
     cluster = start_funded_cluster()

@@ -105,14 +105,21 @@ async fn serve_connection(
         .max_header_list_size(MAX_HEADER_BYTES as u32);
     // A caller whose requests time out resets all its streams at once.
     builder.http2().max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize);
-    let service = service_fn(move |request| serve_request(router.clone(), slot.clone(), request));
+    let open_requests = watch::Sender::new(());
+    let service = service_fn(|request| {
+        serve_request(router.clone(), slot.clone(), open_requests.subscribe(), request)
+    });
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let result = tokio::select! {
         biased;
         result = &mut connection => result,
         _ = drain.changed() => {
             connection.as_mut().graceful_shutdown();
-            connection.await
+            // HTTP/2 also waits for the reply to a ping, which an idle caller may never read.
+            tokio::select! {
+                result = connection => result,
+                () = wait_until_idle(&open_requests) => Ok(()),
+            }
         }
     };
     if let Err(error) = result {
@@ -120,9 +127,21 @@ async fn serve_connection(
     }
 }
 
+async fn wait_until_idle(open_requests: &watch::Sender<()>) {
+    loop {
+        open_requests.closed().await;
+        tokio::time::sleep(FIRST_REQUEST_TIMEOUT).await;
+        if open_requests.is_closed() {
+            return;
+        }
+    }
+}
+
+/// Keeps `open_request` until the response is written.
 async fn serve_request(
     router: Router,
     slot: ConnectionSlot,
+    open_request: watch::Receiver<()>,
     request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     // An HTTP/1 connection has one request at a time, which the limit on connections covers.
@@ -142,7 +161,11 @@ async fn serve_request(
     let mut stream_charge = stream_bytes.map(|bytes| slot.charge_buffer(bytes + body_bytes));
     let mut charge_bytes = move |bytes: Bytes| {
         let byte_count = bytes.len() + stream_charge.take().and(stream_bytes).unwrap_or(0);
-        Bytes::from_owner(ChargedBytes { _charge: slot.charge_buffer(byte_count), bytes })
+        Bytes::from_owner(ChargedBytes {
+            _charge: slot.charge_buffer(byte_count),
+            _open_request: open_request.clone(),
+            bytes,
+        })
     };
     Ok(response
         .map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut charge_bytes)))))
@@ -203,6 +226,7 @@ fn create_overload_response() -> Response {
 struct ChargedBytes {
     bytes: Bytes,
     _charge: BufferCharge,
+    _open_request: watch::Receiver<()>,
 }
 
 impl AsRef<[u8]> for ChargedBytes {
