@@ -9,6 +9,10 @@ was refused as `ceiling_exceeded`, although the balance would have been 905. A t
 
 **Cause.** `PlannedDeltas::add_settlement` nets only the legs after the captured debit. That debit reaches the owner separately, as a `HeldChange` at the end of the block.
 
+**Why netting at the requester is not enough** (from the code, not run). The owner computes the used headroom from gross amounts, without the `HeldChange`.
+The extra credit would make the unused allowance negative, so `check_divided_accounts` would fail on every row, instead of one capture being refused.
+A fix must give the owner the offset part of the captured amount with the demand, for the ceiling only, and take it back with a release. That changes the demand format, division and sweeps.
+
 **Workaround.** Capture without that leg, and pay it as a transfer afterwards.
 
 **Test.** `test_captured_leg_offsets_a_credit_of_its_payer_at_the_ceiling` is an expected failure.
