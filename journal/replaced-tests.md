@@ -72,3 +72,29 @@ Another model, which wrote none of these changes, read the diffs of the test dir
 | `idle_cluster_advances_its_archive_*`, `history_is_inherited_over_two_restores_*` | Permit new heads. | Every other object must be unchanged. |
 | `cluster_that_restarts_after_a_restore_*`, `cluster_that_was_paused_*` | Restore into the same archive, instead of a rehearsal. | Corrected: a rehearsal fences nothing. |
 | `files_have_fixed_bytes`, `convert_files`, `create_final_state`, `start_nodes`, wire samples | Follow the new file, entries and fixture. | As strict. |
+
+## Holds, counts and HTTP/2, through `5c53b2a0`
+
+A model that wrote none of these changes read the diffs of the client, command-line, executor, simulator and Python tests, and of the checker's rules for outcomes, refusals and replay.
+It did not read the checker's `account.rs` and `periods.rs`. The verdicts are model-labelled.
+
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `limit_excludes_refusals_and_the_settlement_of_the_remainder` | Deleted with the client's compare-and-swap. Its replacements had no refusals, and no repeat at the limit. | Restored as the executor's `settlement_limit_excludes_refusals_and_repeats`. |
+| `concurrent_calls_exceed_no_leg_and_apply_each_key_once` | Deleted with the same mechanism. | Wallet seeds and `racing_settlements_*` check its promises. No test races old and new settlements of one payment with 3,000 cases. |
+| The executor's generated scenarios | Two in seven have counts, and so the latest rules. | Older rules get fewer cases. The pinned hashes of released rules are unchanged. |
+
+### As strict, or without a mechanism to test
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `encoding_is_stable` and the client's other tests of old settlements | `legacy_settlements::tests` read what they wrote. | The same stored values and keys. |
+| `abandoned_settlement_submits_nothing`, the depth limit, the barrier count | Deleted. | The mechanisms are gone. |
+| `settlement_of_a_pay_token_cannot_use_the_id_of_an_account_import` | Replaced by a test of the reserved IDs. | An import's ID has the version 8, and a settlement's 15, so they cannot be equal. |
+| `payment_is_not_settled_before_its_outcome` | Waits for one 404, not two. | A 404 now takes a block. The assertions are unchanged. |
+| `lower_cap_and_new_offset_*`, `daily_cap_is_exact_*` | Expected a second allowance after an offset moved back. | Corrected. The first also asserts the last microsecond. |
+| `known_bug_refund_uses_period_caps`, the audits of the executor and the simulator, the S3 server | More assertions. | Stricter. |
+| The checker's rules, `random_runs_*` | New cases for holds and counts. Only new probes are exempt, and wallet seeds must reach them. | As strict for other operations. |
+| Python recipes and `DOCUMENTED_ERRORS`; expected CSV rows | Native holds, new fields and columns. | The same cases. |

@@ -98,6 +98,23 @@ fn only_the_whole_remainder_can_follow_1000_captures() {
 }
 
 #[test]
+fn settlement_limit_excludes_refusals_and_repeats() {
+    let mut row = create_row(build_hold(1500, 60));
+    row.commit_bodies([build_update(2, |patch| patch.credits_frozen = Some(true))]);
+    let mut execute_captures = |keys: std::ops::Range<u128>, to| {
+        row.execute_block(&Vec::from_iter(keys.map(|key| build_capture(key, to, Some(1))))).results
+    };
+    assert_eq!(execute_captures(0..1000, 2), [build_refusal(AccountFrozen, Some(2)); 1000]);
+    assert_eq!(execute_captures(1000..2000, 1), [Some(CommittedAmount(1)); 1000]);
+    let results = execute_captures(1999..2001, 1);
+    assert!(
+        matches!(results[0], Some(OperationResult::Replayed(Outcome::Committed { .. }))),
+        "{results:?}"
+    );
+    assert_eq!(results[1], build_refusal(TooManySettlements, None));
+}
+
+#[test]
 fn void_releases_what_the_earlier_captures_of_its_block_leave() {
     let mut row = create_row(build_hold(600, 60));
     row.commit_bodies([build_update(2, |patch| patch.credits_frozen = Some(true))]);
