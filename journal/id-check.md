@@ -13,7 +13,7 @@ for 4.1 s. A corrupt page halted the ledger, and history could not move to a rem
 | When is a batch checked? | At the flush, in one job for all shards. C is then usually the previous block, and execution searches nothing. | On arrival: a job per frame, and an older C, so that all replicas search one more block. In the event loop: random IDs would make it the bottleneck of a node with several cores. |
 | Which IDs are cold? | Those that no range and no cached filter rules out. That lookup cannot read a file. | A lookup with a deadline: a read cannot be cancelled. |
 | Does a flush wait for cold IDs? | Up to 4 ms. A false positive of a filter then makes the same cut and shares its entry's frame and fsync. | No wait: with random IDs, most calls would have one ID that misses its cut. |
-| How do callers share the disk? | A job takes at most 512 IDs per connection, and 64 per shard. Cold IDs do not count as outstanding cost. A connection with 4,096 waiting IDs on a replica gets `overloaded`. | One queue: a large batch would delay another caller's false positives by seconds. |
+| How do callers share the disk? | A job takes at most 512 IDs per connection, and 64 per shard. The settlements of one family count as one ID of a part. Cold IDs do not count as outstanding cost. A connection with 4,096 waiting IDs on a replica gets `overloaded`. | One queue: a large batch would delay another caller's false positives by seconds. |
 | Where is C? | In the entry's payload, after a marker that no batch starts with. The stream hash covers it, and the log's format is unchanged. | A field of the record's header, which needs a second reader for old logs. |
 | Who names the window? | The replicated configuration, like the rules version. It never changes. | A field in each cut, with a migration of the sequencer's log. |
 | What is the window? | History's own newest blocks, searched by block range. It has no gap by construction, and needs no rebuild. After a start, part of it may be read from a segment. | A second table of recent IDs, with its own recovery. |

@@ -17,7 +17,8 @@ use super::parent_search::{ParentSearch, ParentSource};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
-/// The size limit of a cold part, which is the unit in which callers share the disk.
+/// The limit on the distinct lookup IDs of a cold part, which is the unit in which callers share the
+/// disk.
 pub(super) const COLD_PART_ID_COUNT: usize = 64;
 
 /// Where a check may look.
@@ -209,16 +210,12 @@ impl IdCheckResult {
         let list_results = |results: &[Option<_>]| -> Exceptions {
             (0..).zip(results).filter_map(|(index, result)| Some((index, (*result)?))).collect()
         };
-        let (mut cold_parts, mut remaining) = (Vec::new(), &cold_indices[..]);
-        while !remaining.is_empty() {
-            let ids = remaining.iter().map(|&index| part.ids[index as usize]);
-            let id_count = match self.scope {
-                LookupScope::Disk => count_task_ids(ids),
-                _ => ids.len().min(COLD_PART_ID_COUNT),
-            };
-            cold_parts.push(part.select_operations(operations, &remaining[..id_count]));
-            remaining = &remaining[id_count..];
-        }
+        let cold_groups = match self.scope {
+            LookupScope::Disk => group_for_archive(&part.ids, &cold_indices),
+            _ => group_for_disk(&part.ids, &cold_indices),
+        };
+        let mut cold_parts =
+            Vec::from_iter(cold_groups.iter().map(|it| part.select_operations(operations, it)));
 
         // Stored results share the batch's first response, which saves a frame.
         let mut needs_answer = has_answer;
@@ -228,9 +225,9 @@ impl IdCheckResult {
             needs_answer &= !part.transfer_first_response(&mut new_part, &list_results(results));
             self.new_parts.push(new_part);
         } else if !has_answer {
-            let first_part = &mut cold_parts[0];
-            let other_results = &list_results(results)[first_part.ids.len()..];
-            part.transfer_first_response(first_part, other_results);
+            let mut other_results = list_results(results);
+            other_results.retain(|(index, _)| cold_groups[0].binary_search(index).is_err());
+            part.transfer_first_response(&mut cold_parts[0], &other_results);
         }
         self.cold_parts.extend(cold_parts);
         if needs_answer {
@@ -238,6 +235,33 @@ impl IdCheckResult {
             self.answers.push((part, (0..).zip(results).collect()));
         }
     }
+}
+
+/// Splits the ascending `indices` of `ids` into those of cold parts. The lookup of a settlement reads
+/// the pages of its whole family, so the IDs of a family share one part.
+fn group_for_disk(ids: &[PaymentId], indices: &[u32]) -> Vec<Vec<u32>> {
+    let (mut groups, mut group_indices) = (Vec::<Vec<u32>>::new(), BTreeMap::new());
+    for &index in indices {
+        let last_group_index = group_indices.len() / COLD_PART_ID_COUNT;
+        let lookup_id = ids[index as usize].to_lookup_id();
+        let group_index = *group_indices.entry(lookup_id).or_insert(last_group_index);
+        if group_index == groups.len() {
+            groups.push(Vec::new());
+        }
+        groups[group_index].push(index);
+    }
+    groups
+}
+
+/// Splits the ascending `indices` of `ids` into those of archive tasks.
+fn group_for_archive(ids: &[PaymentId], mut indices: &[u32]) -> Vec<Vec<u32>> {
+    let mut groups = Vec::new();
+    while !indices.is_empty() {
+        let id_count = count_task_ids(indices.iter().map(|&index| ids[index as usize]));
+        groups.push(indices[..id_count].to_vec());
+        indices = &indices[id_count..];
+    }
+    groups
 }
 
 fn find_ids(
@@ -315,6 +339,20 @@ mod tests {
         assert_eq!(list_indices(&result.failed_parts), Vec::from_iter(5..15));
         assert_eq!(result.failed_parts.len(), 1, "each failed part takes a lookup");
         assert_eq!(list_indices(&result.new_parts), Vec::from_iter(15..20));
+    }
+
+    #[test]
+    fn interleaved_ids_of_a_family_share_one_cold_part() {
+        let create_id = |index: u32| match index % 2 {
+            0 => PaymentId(7).derive_settlement_id(PaymentId(index.into())),
+            _ => PaymentId(index.into()),
+        };
+        let indices = Vec::from_iter(0..200);
+        let groups = group_for_disk(&Vec::from_iter((0..200).map(create_id)), &indices);
+        // The family and 63 other IDs fill the first part.
+        let (first_group, second_group) =
+            indices.iter().partition(|&&index| index % 2 == 0 || index < 2 * 63);
+        assert_eq!(groups, <[Vec<u32>; 2]>::from((first_group, second_group)));
     }
 
     #[test]

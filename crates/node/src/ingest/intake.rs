@@ -107,7 +107,8 @@ impl Intake {
             // A small share per shard lets the job's tasks read in parallel.
             let limit = COLD_JOB_ID_COUNT.min(*used_count + COLD_PART_ID_COUNT);
             while let Some(part) = queue.parts.pop_front_if(|_| *used_count < limit) {
-                *used_count += part.ids.len();
+                // The IDs of a family share one lookup.
+                *used_count += part.ids.len().min(COLD_PART_ID_COUNT);
                 queue.id_count -= part.ids.len();
                 queue.memory_bytes -= part.get_memory_bytes();
                 parts.push(part);
