@@ -119,7 +119,6 @@ def test_captured_leg_offsets_a_credit_of_its_payer_at_the_ceiling():
     require_condition(result["status"] == "committed", f"expected a commit, got {result}")
 
 
-@pytest.mark.known_bug("wallet-2")
 @pytest.mark.resources(seconds=60)
 def test_cost_of_captures_does_not_grow_with_the_refusals_of_their_hold():
     cluster = start_funded_cluster()
