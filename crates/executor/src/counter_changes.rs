@@ -32,7 +32,7 @@ impl Counters {
     pub fn to_words(self) -> [u64; COUNTER_COUNT] {
         let Self { held, period_usage: usage } = self;
         let [day_debits, day_credits, month_debits, month_credits] = usage.get_amounts();
-        let [debit_count, credit_count] = usage.get_counts().map(u64::from);
+        let [debit_count, credit_count] = usage.get_counts();
         let [day_start, month_start] = usage.debit_start_overrides_micros;
         let day = i64::from(usage.day).cast_unsigned();
         [
@@ -42,8 +42,8 @@ impl Counters {
             day_credits,
             month_debits,
             month_credits,
-            debit_count,
-            credit_count,
+            debit_count.into(),
+            credit_count.into(),
             day_start,
             month_start,
         ]

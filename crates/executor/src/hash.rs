@@ -45,24 +45,38 @@ pub fn hash_account(
         limits.credit_cap_per_block.unwrap_or(0),
         reference as u64,
         (reference >> 64) as u64,
-        u64::from(asset.0) << 32 | u64::from(u32::from_le_bytes(flags.map(u8::from))),
+        u64::from(asset.0) << 32 | pack_flags(flags),
     ];
     let period_hash =
         hash_period_limits(&limits.periods).wrapping_add(hash_counters(&account.into()));
-    let hash = words.into_iter().fold(1, chain_word);
+    let mut hash = 1;
+    for &word in &words {
+        hash = chain_word(hash, word);
+    }
     hash.wrapping_add((hash | 1).wrapping_mul(period_hash))
+}
+
+/// Gives each flag a byte. The compiler does not inline `array::map` into a loop over accounts.
+#[inline(always)]
+fn pack_flags([first, second, third, fourth]: [bool; 4]) -> u64 {
+    u32::from_le_bytes([first.into(), second.into(), third.into(), fourth.into()]).into()
 }
 
 /// Returns 0 for the default limits.
 #[inline(always)]
 fn hash_period_limits(limits: &PeriodLimits) -> u64 {
-    let caps = limits.get_caps();
-    let flags = u32::from_le_bytes(caps.map(|cap| cap.is_some().into()));
-    let first_word = u64::from(limits.utc_offset_seconds.cast_unsigned()) << 32 | u64::from(flags);
-    let count_words =
-        limits.get_count_limits().map(|limit| limit.map_or(0, |it| u64::from(it) + 1));
-    let words =
-        [first_word].into_iter().chain(caps.map(Option::unwrap_or_default)).chain(count_words);
+    let (caps, counts) = (limits.get_caps(), limits.get_count_limits());
+    let flags =
+        pack_flags([caps[0].is_some(), caps[1].is_some(), caps[2].is_some(), caps[3].is_some()]);
+    let words = [
+        u64::from(limits.utc_offset_seconds.cast_unsigned()) << 32 | flags,
+        caps[0].unwrap_or(0),
+        caps[1].unwrap_or(0),
+        caps[2].unwrap_or(0),
+        caps[3].unwrap_or(0),
+        counts[0].map_or(0, |limit| u64::from(limit) + 1),
+        counts[1].map_or(0, |limit| u64::from(limit) + 1),
+    ];
     chain_word(0, sum_weighted_words(words))
 }
 
@@ -74,9 +88,12 @@ pub fn hash_counters(counters: &Counters) -> u64 {
 
 /// The weights are odd, so every change of one word changes the sum.
 #[inline(always)]
-fn sum_weighted_words(words: impl IntoIterator<Item = u64>) -> u64 {
-    let add_word = |sum: u64, word: u64| sum.wrapping_add(word).wrapping_mul(0xD6E8_FEB8_6659_FD93);
-    words.into_iter().fold(0, add_word)
+fn sum_weighted_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
+    let mut sum = 0u64;
+    for &word in &words {
+        sum = sum.wrapping_add(word).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+    }
+    sum
 }
 
 /// Hashes a key of two words. The second multiplication spreads keys in arithmetic progression.

@@ -7,12 +7,14 @@ use std::ops::Range;
 
 use mergeledger_types::{Account, AccountId, PeriodUsage};
 
-use super::{AccountIndex, AccountTable};
+use super::{AccountIndex, AccountTable, prefetch_value};
 use crate::counter_changes::Counters;
 use crate::hash::{hash_account, hash_counters, mix_words};
 
 /// The verification of one account reads this many records.
 const GROUP_ACCOUNT_COUNT: usize = 8;
+/// Their cache lines fit in the first-level cache.
+const PREFETCHED_GROUP_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct GroupChecksums {
@@ -63,8 +65,23 @@ impl AccountTable {
     pub fn verify_lookups(&self, ids: &[AccountId], indices: &[Option<AccountIndex>]) {
         let guesses = self.index.guess_indices(ids.iter().copied());
         let candidates = indices.iter().zip(guesses).map(|(index, guess)| index.unwrap_or(guess));
-        for index in candidates.filter(|&index| index < self.get_account_count()) {
-            self.verify_accounts(index..index + 1);
+        let candidates = Vec::from_iter(candidates.filter(|&it| it < self.get_account_count()));
+        for chunk in candidates.chunks(PREFETCHED_GROUP_COUNT) {
+            chunk.iter().for_each(|&index| self.prefetch_group(index));
+            chunk.iter().for_each(|&index| self.verify_accounts(index..index + 1));
+        }
+    }
+
+    /// Overlaps the cache misses of the verification of the account at `index`.
+    fn prefetch_group(&self, index: AccountIndex) {
+        let group = index as usize / GROUP_ACCOUNT_COUNT;
+        prefetch_value(&self.checksums.groups[group]);
+        let start = group * GROUP_ACCOUNT_COUNT;
+        // A cache line holds two records.
+        for index in (start..self.records.len().min(start + GROUP_ACCOUNT_COUNT)).step_by(2) {
+            prefetch_value(&self.records[index]);
+            self.periods.prefetch_account(index);
+            self.details.prefetch_account(index);
         }
     }
 

@@ -4,7 +4,7 @@
 use bytemuck::Pod;
 use mergeledger_types::Account;
 
-use super::array::{LargeArray, PageSize};
+use super::array::{LargeArray, PageSize, prefetch_value};
 
 /// Limits and `held` are meaningful only if the record has
 /// their flag, which saves payments a cache miss.
@@ -31,6 +31,14 @@ impl DetailTable {
             + self.block_caps.get_memory_bytes()
             + self.held_amounts.get_memory_bytes()
             + self.references.get_memory_bytes()
+    }
+
+    /// Accepts any `index`.
+    pub fn prefetch_account(&self, index: usize) {
+        self.ceilings.get(index).into_iter().for_each(prefetch_value);
+        self.block_caps.get(index).into_iter().for_each(prefetch_value);
+        self.held_amounts.get(index).into_iter().for_each(prefetch_value);
+        self.references.get(index).into_iter().for_each(prefetch_value);
     }
 
     #[inline(always)]
