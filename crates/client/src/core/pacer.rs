@@ -18,9 +18,11 @@ const AVERAGED_INTERVAL_COUNT: f64 = 4.0;
 pub const MAX_FLUSHES_PER_BLOCK: u32 = 10;
 /// Frames with operations that an idle client may send outside the slots, if the node allows as many slots.
 const BURST_FRAME_COUNT: u32 = 4;
-/// Each key read delays the next read frame by this much, up to the next slot. A sequential caller
-/// hardly notices, while a high read rate converges on the slots.
-const SPACING_PER_READ_KEY: Duration = Duration::from_millis(1);
+/// Each key read delays the next read frame by this much, up to the next slot. More than 4,000 keys
+/// per second thus converge on the slots. See `journal/read-path.md`.
+const SPACING_PER_READ_KEY: Duration = Duration::from_micros(250);
+/// The least time between two read frames. A sequential caller hardly notices it.
+const MIN_READ_SPACING: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
@@ -96,7 +98,8 @@ impl Pacer {
             self.drain_time = (self.drain_time.max(now) + slot_length).min(limit);
         }
         if read_key_count > 0 {
-            self.next_read_time = now + SPACING_PER_READ_KEY * read_key_count.min(1 << 16) as u32;
+            let spacing = SPACING_PER_READ_KEY * read_key_count.min(1 << 16) as u32;
+            self.next_read_time = now + spacing.max(MIN_READ_SPACING);
         }
     }
 

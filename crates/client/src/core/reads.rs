@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::time::Duration;
 
 use mergeledger_protocol::client::{Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request};
 use mergeledger_types::{
@@ -19,6 +20,10 @@ use super::task::{Owner, Target, Task};
 use super::{CallId, ClientOutput, Reply};
 use crate::{AccountAtBlock, AccountsAtBlock, ClientError};
 
+/// A barrier is an fsync on every voter. After one that several calls shared, the next one starts at
+/// least this much later than it did.
+const SHARED_BARRIER_SPACING: Duration = Duration::from_millis(3);
+
 pub struct Reads {
     shard_count: ShardCount,
     calls: CallTable<Call>,
@@ -27,6 +32,7 @@ pub struct Reads {
     /// Calls for the next barrier. One in flight may predate them, so they cannot share it.
     barrier_waiters: Vec<Slot>,
     is_barrier_in_flight: bool,
+    next_barrier_time: MonotonicTime,
     /// Calls for the next queries without keys, by minimum block and by the shard of their first key.
     block_waiters: BTreeMap<(BlockNumber, ShardId), Vec<Slot>>,
     replies: Vec<ClientOutput>,
@@ -79,6 +85,7 @@ impl Reads {
             stages: shard_count.iter_shards().map(|_| Vec::new()).collect(),
             barrier_waiters: Vec::new(),
             is_barrier_in_flight: false,
+            next_barrier_time: MonotonicTime::default(),
             block_waiters: BTreeMap::new(),
             replies: Vec::new(),
         }
@@ -129,10 +136,18 @@ impl Reads {
     }
 
     /// Returns the calls of a new barrier, if one should start.
-    pub fn start_barrier(&mut self) -> Option<Vec<Slot>> {
+    pub fn start_barrier(&mut self, now: MonotonicTime) -> Option<Vec<Slot>> {
+        self.find_barrier_time().filter(|&time| time <= now)?;
+        self.is_barrier_in_flight = true;
+        if self.barrier_waiters.len() > 1 {
+            self.next_barrier_time = now + SHARED_BARRIER_SPACING;
+        }
+        Some(mem::take(&mut self.barrier_waiters))
+    }
+
+    fn find_barrier_time(&self) -> Option<MonotonicTime> {
         let is_needed = !self.is_barrier_in_flight && !self.barrier_waiters.is_empty();
-        self.is_barrier_in_flight |= is_needed;
-        is_needed.then(|| mem::take(&mut self.barrier_waiters))
+        is_needed.then_some(self.next_barrier_time)
     }
 
     pub fn finish_barrier(&mut self, slots: &[Slot], result: Result<BlockNumber, ClientError>) {
@@ -246,7 +261,7 @@ impl Reads {
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        self.calls.get_next_deadline()
+        [self.calls.get_next_deadline(), self.find_barrier_time()].into_iter().flatten().min()
     }
 
     /// Returns true if a shard got its first staged key, or the call finished.

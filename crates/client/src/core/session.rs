@@ -68,7 +68,7 @@ impl Session {
         default_shard: ShardId,
         dispatcher: &mut Dispatcher,
     ) {
-        if let Some(slots) = self.reads.start_barrier() {
+        if let Some(slots) = self.reads.start_barrier(now) {
             let (target, owner) = (Target::Shard(default_shard), Owner::Barrier(slots));
             dispatcher.add_task(Task {
                 target,

@@ -157,6 +157,40 @@ fn many_readers_share_frames_and_queries() {
     assert!(count_requests(&harness, |_| true) < 1000);
 }
 
+/// Starts two reads per millisecond for a second, and returns the longest latency in milliseconds.
+fn run_moderate_read_load(harness: &mut Harness, consistency: Consistency) -> u64 {
+    let (mut pending_calls, mut max_latency_millis) = (Vec::new(), 0);
+    for index in 0..2000 {
+        let ids = [AccountId(index % ACCOUNT_COUNT)];
+        let call = harness.core.read_accounts_independently(harness.get_time(), &ids, consistency);
+        pending_calls.push((call, harness.now_millis));
+        harness.run_for(index % 2);
+        pending_calls.retain(|(call, start_millis)| {
+            max_latency_millis = max_latency_millis.max(harness.now_millis - start_millis);
+            !harness.replies.get(call).is_some_and(Result::is_ok)
+        });
+    }
+    max_latency_millis
+}
+
+#[test]
+fn moderate_read_load_does_not_wait_for_flush_slots() {
+    let mut harness = Harness::new(3);
+    let block = commit_payment(&mut harness);
+    let latency_millis = run_moderate_read_load(&mut harness, Consistency::AtLeast(block));
+    assert!(latency_millis <= 5, "a read took {latency_millis} ms");
+}
+
+#[test]
+fn concurrent_reads_do_not_run_barriers_back_to_back() {
+    let mut harness = Harness::new(3);
+    let latency_millis = run_moderate_read_load(&mut harness, Consistency::Current);
+    let barrier_count = count_requests(&harness, |request| *request == Request::GetCurrentBlock);
+    assert!(barrier_count <= 335, "{barrier_count} barriers");
+    // A read also waits for the execution of its barrier's block.
+    assert!(latency_millis <= 60, "a read took {latency_millis} ms");
+}
+
 #[test]
 fn sequential_reader_is_not_paced() {
     let mut harness = Harness::new(3);
