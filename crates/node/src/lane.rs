@@ -51,6 +51,8 @@ pub enum Lane {
 }
 
 impl Lane {
+    /// The lanes for which a client's new query can wait.
+    pub const QUERIES: [Self; 2] = [Self::HistoryQuery, Self::Query];
     pub const ALL: [Self; 15] = [
         Self::IdCheck,
         Self::ColdIdCheck,

@@ -34,7 +34,7 @@ use crate::peer_contact::list_keepalive_peers;
 use crate::peer_router::PeerRouter;
 use crate::replica::{Replica, ReplicaOutput};
 use crate::replica_set::ReplicaSet;
-use crate::requests::{RequestHandler, Roles, authenticate_principal};
+use crate::requests::{RequestHandler, Roles, authenticate_principal, is_query_frame};
 use crate::response_frames::create_response_frames;
 use crate::retention::{Retention, request_backup_checkpoint};
 use crate::sequencer_view::SequencerView;
@@ -66,6 +66,16 @@ pub struct Outputs {
     pub next_deadline: MonotonicTime,
 }
 
+/// What arrived since the last poll. Only a later variant replaces an earlier one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum InputKind {
+    #[default]
+    Nothing,
+    /// They create no work outside [`Lane::QUERIES`]. See `journal/read-path.md`.
+    Queries,
+    Other,
+}
+
 /// One machine's share of the ledger.
 ///
 /// The driver passes in all available inputs with the `handle_` methods, and then calls
@@ -88,6 +98,7 @@ pub struct Node {
     /// The jobs in flight of [`Lane::ArchiveRead`], which is never in `busy_lanes`.
     archive_read_job_count: usize,
     next_tick: MonotonicTime,
+    input_kind: InputKind,
     divergence_exit: Option<DivergenceExit>,
 }
 
@@ -132,6 +143,7 @@ impl Node {
             busy_lanes: BTreeMap::new(),
             archive_read_job_count: 0,
             next_tick: now,
+            input_kind: InputKind::Nothing,
             divergence_exit: None,
             context: Context {
                 node,
@@ -166,6 +178,7 @@ impl Node {
 
     pub fn handle_peer_frame(&mut self, now: MonotonicTime, from: NodeId, frame: PeerFrame) {
         self.context.now = now;
+        self.input_kind = InputKind::Other;
         if self.is_other_lineage(frame.lineage) {
             return tracing::debug!(%from, lineage = ?frame.lineage, "ignoring a node of another lineage");
         }
@@ -185,6 +198,8 @@ impl Node {
         frame: RequestFrame,
     ) {
         self.context.now = now;
+        let input_kind = if is_query_frame(&frame) { InputKind::Queries } else { InputKind::Other };
+        self.input_kind = self.input_kind.max(input_kind);
         tracing::trace!(connection, request_count = frame.requests.len(), "received requests");
         if self.is_other_lineage(frame.lineage) {
             return self.context.outgoing.send_header(connection);
@@ -209,6 +224,7 @@ impl Node {
 
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
         self.context.now = now;
+        self.input_kind = InputKind::Other;
         let lane = result.lane;
         let start_time = self.busy_lanes.get(&lane).copied().unwrap_or(now);
         if lane == Lane::ArchiveRead {
@@ -283,32 +299,16 @@ impl Node {
                 next_deadline,
             });
         }
-        self.requests.reset_unmetered_request_counts();
+        self.requests.reset_poll_limits();
         self.requests.gate.record_poll(now);
         let mut jobs = Vec::new();
-        self.create_peer_router().deliver_local_messages();
-        let Self { schedule, requests, replicas, sequencer, trace, context, .. } = self;
-        flush_due_batches(
-            schedule,
-            requests,
-            replicas,
-            sequencer.get_admission_limit(),
-            trace,
-            context,
-        );
-        append_due_batches(schedule, replicas, context);
-        send_due_report(schedule, requests, replicas, sequencer, trace, context);
-        self.poll_sequencer(unix_micros, &mut jobs);
-        let (requests, mut roles, context) = self.split_request_roles();
-        requests.handle_held_requests(&mut roles, context);
-        if now >= self.next_tick {
-            self.handle_tick();
+        let input_kind = std::mem::take(&mut self.input_kind);
+        if input_kind == InputKind::Queries && now < self.get_next_deadline() {
+            self.create_jobs(&Lane::QUERIES, &mut jobs);
+        } else {
+            self.poll_roles(unix_micros, &mut jobs);
+            self.create_jobs(&Lane::ALL, &mut jobs);
         }
-        self.replicas.request_missing_data(&mut self.context);
-        self.create_peer_router().deliver_local_messages();
-        self.exchange.forward_bundles(&mut self.context);
-        self.create_peer_router().deliver_local_messages();
-        self.create_jobs(&mut jobs);
         let lineage = self.sequencer.get_lineage();
         match self.context.failure.take() {
             Some(NodeError::Diverged { shard, block }) => {
@@ -331,10 +331,7 @@ impl Node {
             ),
             jobs,
             indexer_probes: std::mem::take(&mut self.requests.indexer_probes),
-            next_deadline: self
-                .next_tick
-                .min(self.schedule.get_next_flush_time())
-                .min(self.sequencer.get_next_deadline()),
+            next_deadline: self.get_next_deadline(),
         })
     }
 
@@ -434,6 +431,38 @@ impl Node {
     /// Returns whether a stopping node still looks for the recipient of its vote.
     pub fn is_handover_pending(&self) -> bool {
         self.sequencer.is_handover_pending()
+    }
+
+    fn get_next_deadline(&self) -> MonotonicTime {
+        self.next_tick
+            .min(self.schedule.get_next_flush_time())
+            .min(self.sequencer.get_next_deadline())
+    }
+
+    fn poll_roles(&mut self, unix_micros: u64, jobs: &mut Vec<Job>) {
+        let now = self.context.now;
+        self.create_peer_router().deliver_local_messages();
+        let Self { schedule, requests, replicas, sequencer, trace, context, .. } = self;
+        flush_due_batches(
+            schedule,
+            requests,
+            replicas,
+            sequencer.get_admission_limit(),
+            trace,
+            context,
+        );
+        append_due_batches(schedule, replicas, context);
+        send_due_report(schedule, requests, replicas, sequencer, trace, context);
+        self.poll_sequencer(unix_micros, jobs);
+        let (requests, mut roles, context) = self.split_request_roles();
+        requests.handle_held_requests(&mut roles, context);
+        if now >= self.next_tick {
+            self.handle_tick();
+        }
+        self.replicas.request_missing_data(&mut self.context);
+        self.create_peer_router().deliver_local_messages();
+        self.exchange.forward_bundles(&mut self.context);
+        self.create_peer_router().deliver_local_messages();
     }
 
     fn is_other_lineage(&self, lineage: Option<Lineage>) -> bool {
@@ -609,9 +638,9 @@ impl Node {
         }
     }
 
-    fn create_jobs(&mut self, jobs: &mut Vec<Job>) {
+    fn create_jobs(&mut self, lanes: &[Lane], jobs: &mut Vec<Job>) {
         let now = self.context.now;
-        for lane in Lane::ALL {
+        for &lane in lanes {
             while self.has_room_for_job(lane) {
                 let tasks = self.create_tasks(lane);
                 if tasks.is_empty() {

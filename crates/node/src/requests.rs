@@ -49,6 +49,8 @@ pub(crate) struct RequestHandler {
     validator: BatchValidator,
     /// Since the last poll.
     unmetered_request_counts: BTreeMap<ConnectionId, usize>,
+    /// Of the queries that were answered without a task since the last poll.
+    inline_cost_sum: usize,
     /// The size of the batches accepted since the last flush.
     pub unflushed_bytes: usize,
     /// A batch was accepted since the last flush that ends with a report.
@@ -76,12 +78,14 @@ impl RequestHandler {
             indexer_probes: Vec::new(),
             validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
+            inline_cost_sum: 0,
             unflushed_bytes: 0,
             has_unreported_batches: false,
         }
     }
 
-    pub fn reset_unmetered_request_counts(&mut self) {
+    pub fn reset_poll_limits(&mut self) {
+        self.inline_cost_sum = 0;
         self.unmetered_request_counts.clear();
     }
 
@@ -119,7 +123,7 @@ impl RequestHandler {
             }
         }
         // They count towards this poll, not towards the inputs of the next one.
-        self.reset_unmetered_request_counts();
+        self.reset_poll_limits();
     }
 
     fn handle_request(
@@ -242,7 +246,8 @@ impl RequestHandler {
                     lookup: None,
                     summary: None,
                 };
-                find_active_replica(roles.replicas, shard)?.queue_query(query, context)?;
+                let replica = find_active_replica(roles.replicas, shard)?;
+                replica.handle_query(query, &mut self.inline_cost_sum, context)?;
             }
             Request::Submit { shard, batch } => {
                 self.accept_batch(
@@ -371,6 +376,12 @@ fn check_ledger_state(request: &Request, state: LedgerState) -> Result<(), Rejec
         }
         LedgerState::Open | LedgerState::AwaitingHead | LedgerState::Sealing { .. } => Ok(()),
     }
+}
+
+/// Returns whether `frame` has queries, and beside them only probes.
+pub(crate) fn is_query_frame(frame: &RequestFrame) -> bool {
+    let mut requests = frame.requests.iter().filter(|(_, it)| *it != Request::Ping).peekable();
+    requests.peek().is_some() && requests.all(|(_, it)| matches!(it, Request::Query { .. }))
 }
 
 fn find_batch_shard(request: &Request) -> Option<ShardId> {

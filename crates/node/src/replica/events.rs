@@ -257,7 +257,7 @@ impl Replica {
                 let address = query.address;
                 // `query_timeout` limits the wait for each task, not the whole summary.
                 let query = PendingQuery { arrival_time: context.now, ..query };
-                if let Err(rejection) = self.queue_query(query, context) {
+                if let Err(rejection) = self.handle_query(query, &mut 0, context) {
                     context.outgoing.send_rejection(address, rejection);
                 }
             }

@@ -16,6 +16,7 @@ mod execution;
 mod following;
 mod handover;
 mod held_answers;
+mod inline_reads;
 mod log_leases;
 mod maintenance;
 mod membership;
@@ -194,17 +195,27 @@ impl Replica {
         &self.streams.intake
     }
 
-    pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
+    /// Queues `query` for a task, or answers it at once and adds its cost to `inline_cost_sum`.
+    pub fn handle_query(
+        &mut self,
+        query: PendingQuery,
+        inline_cost_sum: &mut usize,
+        context: &mut Context,
+    ) -> Result<(), Rejection> {
         let is_answerable = self.can_vote()
             && !self.is_disputed()
             && (query.get_required_block() <= self.get_finished_block()
                 || self.is_current(context));
-        match &mut self.phase {
-            Phase::Open(open) if is_answerable && query.is_history_query() => {
-                open.history_queries.queue_query(query, context)
-            }
-            Phase::Open(open) if is_answerable => open.queries.queue_query(query, context),
-            _ => Err(Rejection::Unavailable),
+        let (Phase::Open(open), true) = (&mut self.phase, is_answerable) else {
+            return Err(Rejection::Unavailable);
+        };
+        query.validate_keys(context)?;
+        if query.is_history_query() {
+            open.history_queries.queue_query(query, context)
+        } else if open.try_answer_inline(&query, inline_cost_sum, context) {
+            Ok(())
+        } else {
+            open.queries.queue_query(query, context)
         }
     }
 

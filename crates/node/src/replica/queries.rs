@@ -75,6 +75,24 @@ impl PendingQuery {
         )
     }
 
+    pub(super) fn validate_keys(&self, context: &Context) -> Result<(), Rejection> {
+        let max_id_count = match self.query {
+            Query::ReadSettlements(_) => MAX_SETTLEMENT_READ_ID_COUNT,
+            _ => MAX_READ_KEY_COUNT,
+        };
+        if self.estimate_cost() > max_id_count + 1 {
+            return Err(Rejection::Invalid(format!("a query can name at most {max_id_count} IDs")));
+        }
+        // Exports pass through skipped blocks, and an empty read only waits for its block.
+        if matches!(&self.query, Query::ReadAccounts(ids) if !ids.is_empty())
+            || matches!(self.query, Query::FindPayments(_) | Query::ReadSettlements(_))
+        {
+            let result = context.feed.config.check_min_block(self.get_required_block());
+            result.map_err(Rejection::BlocksLost)?;
+        }
+        Ok(())
+    }
+
     /// Returns the work in keys. A bulk query counts as a fraction of its page.
     pub(super) fn estimate_cost(&self) -> usize {
         const BULK_QUERY_COST: usize = 1 << 12;
@@ -92,20 +110,6 @@ impl PendingQuery {
 
 impl QueryQueue {
     pub fn queue_query(&mut self, query: PendingQuery, context: &Context) -> Result<(), Rejection> {
-        let max_id_count = match query.query {
-            Query::ReadSettlements(_) => MAX_SETTLEMENT_READ_ID_COUNT,
-            _ => MAX_READ_KEY_COUNT,
-        };
-        if query.estimate_cost() > max_id_count + 1 {
-            return Err(Rejection::Invalid(format!("a query can name at most {max_id_count} IDs")));
-        }
-        // Exports pass through skipped blocks, and an empty read only waits for its block.
-        if matches!(&query.query, Query::ReadAccounts(ids) if !ids.is_empty())
-            || matches!(query.query, Query::FindPayments(_) | Query::ReadSettlements(_))
-        {
-            let result = context.feed.config.check_min_block(query.get_required_block());
-            result.map_err(Rejection::BlocksLost)?;
-        }
         if self.cost_sum >= context.limits.max_query_key_count {
             return Err(Rejection::Overloaded);
         }

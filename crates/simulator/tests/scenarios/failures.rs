@@ -183,6 +183,11 @@ fn successor_that_cannot_commit_its_first_entry_transfers_the_leadership() {
 
 #[test]
 fn read_that_a_stalled_node_has_started_is_resent_before_its_timeout() {
+    // Only the larger read always needs a task.
+    [1, 200].into_iter().for_each(check_read_at_stalled_node);
+}
+
+fn check_read_at_stalled_node(repeat_count: usize) {
     run_scenario(3, |ledger| {
         let node = find_leader_and_followers(ledger).1[0];
         ledger.client =
@@ -192,9 +197,10 @@ fn read_that_a_stalled_node_has_started_is_resent_before_its_timeout() {
                 .cluster
                 .apply_to_node(node, NodeAction::SetLaneDelay(lane, Duration::from_secs(8)));
         }
-        let read = ledger
-            .cluster
-            .start_call(ledger.client, Call::ReadAccounts(ACCOUNTS.to_vec(), Consistency::Session));
+        let read = ledger.cluster.start_call(
+            ledger.client,
+            Call::ReadAccounts(ACCOUNTS.repeat(repeat_count), Consistency::Session),
+        );
         ledger.run_load(Duration::from_secs(1));
         let latency = ledger.measure_max_latency(read);
         assert!(latency <= NORMAL_LATENCY * 2, "latency is {latency:?}");

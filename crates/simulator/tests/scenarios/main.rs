@@ -30,6 +30,7 @@ mod log_queue;
 
 mod malformed;
 mod overload;
+mod reads;
 mod relay;
 mod retention;
 mod routes;

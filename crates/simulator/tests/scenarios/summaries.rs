@@ -21,7 +21,8 @@ fn summary_releases_the_ledger_for_a_later_read() {
             reference: 0,
         }));
         let (shard, block) = (ShardId(0), BlockSelector::AtLeast(BlockNumber(0)));
-        let requests = [Query::Summarize, Query::ReadAccounts(ACCOUNTS.into())]
+        // The event loop would answer a smaller read before the summary starts.
+        let requests = [Query::Summarize, Query::ReadAccounts(ACCOUNTS.repeat(50))]
             .map(|query| (NodeId(1), Request::Query { shard, block, query }));
         let responses = ledger.cluster.send_requests(requests.into());
         assert!(matches!(responses[1], Some(Response::Answer { .. })), "{responses:?}");

@@ -95,6 +95,11 @@ impl Shard {
         self.state.lock().expect("a panic in a task stops the process")
     }
 
+    /// Returns `None` while a task holds the lock.
+    pub fn try_lock_state(&self) -> Option<MutexGuard<'_, ShardState>> {
+        self.state.try_lock().ok()
+    }
+
     pub fn advance_block(
         &self,
         inbox: &Inbox,
