@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::{Duration, Instant};
 use std::{io, iter::Enumerate, thread, vec};
 
 use mergeledger_node::{
@@ -13,14 +14,21 @@ use mergeledger_node::{
 use crate::input::{Input, InputSender};
 use crate::process::lower_thread_priority;
 
+/// A query job wakes a further worker for each such duration of its estimated remaining work. Most of
+/// its tasks take less time than a wake-up. See `journal/read-path.md`.
+const QUERY_WORK_PER_WORKER: Duration = Duration::from_micros(500);
+
+type JobQueues = Arc<[mpsc::Sender<Arc<SharedJob>>]>;
+
 pub(crate) struct WorkerPool {
-    lanes: BTreeMap<Lane, Vec<mpsc::Sender<Arc<SharedJob>>>>,
+    lanes: BTreeMap<Lane, JobQueues>,
 }
 
 /// Workers take tasks one at a time.
 struct SharedJob {
     lane: Lane,
     partial_result_bytes: usize,
+    queues: JobQueues,
     progress: Mutex<JobProgress>,
 }
 
@@ -30,6 +38,8 @@ struct JobProgress {
     unsent_results: BTreeMap<usize, TaskResult>,
     unsent_message_bytes: usize,
     unfinished_count: usize,
+    /// The job was sent to this many of its `queues`.
+    worker_count: usize,
 }
 
 impl WorkerPool {
@@ -70,11 +80,11 @@ impl WorkerPool {
             unsent_results: BTreeMap::new(),
             unsent_message_bytes: 0,
             unfinished_count: task_count,
+            worker_count: 0,
         });
-        let job = Arc::new(SharedJob { lane, partial_result_bytes, progress });
-        for worker in self.lanes[&lane].iter().take(task_count) {
-            worker.send(Arc::clone(&job)).expect("workers run until the pool is dropped");
-        }
+        let queues = Arc::clone(&self.lanes[&lane]);
+        let job = Arc::new(SharedJob { lane, partial_result_bytes, queues, progress });
+        job.wake_workers(if job.is_query() { 1 } else { task_count });
     }
 }
 
@@ -99,8 +109,24 @@ fn spawn_workers(
 }
 
 impl SharedJob {
-    fn run_tasks(&self, inputs: &InputSender) {
-        loop {
+    fn is_query(&self) -> bool {
+        Lane::QUERIES.contains(&self.lane)
+    }
+
+    /// Raises the job's workers to `worker_count`, as far as the lane has them.
+    fn wake_workers(self: &Arc<Self>, worker_count: usize) {
+        let mut progress = self.lock_progress();
+        let first_index = progress.worker_count;
+        progress.worker_count = worker_count.max(first_index);
+        drop(progress);
+        for queue in self.queues.iter().take(worker_count).skip(first_index) {
+            queue.send(Arc::clone(self)).expect("workers run while their queue has a sender");
+        }
+    }
+
+    fn run_tasks(self: &Arc<Self>, inputs: &InputSender) {
+        let start_time = Instant::now();
+        for run_count in 1.. {
             let Some((index, task)) = self.lock_progress().unstarted_tasks.next() else { return };
             let result = task.run();
             let mut progress = self.lock_progress();
@@ -119,6 +145,13 @@ impl SharedJob {
                     results,
                     is_last,
                 }));
+            }
+            let unstarted_count = progress.unstarted_tasks.len();
+            drop(progress);
+            if self.is_query() {
+                let remaining_time = start_time.elapsed() / run_count * unstarted_count as u32;
+                let extra_count = remaining_time.div_duration_f64(QUERY_WORK_PER_WORKER) as usize;
+                self.wake_workers(unstarted_count.min(1 + extra_count));
             }
         }
     }
