@@ -85,7 +85,8 @@ new proposals. A leader that proposed in every poll then never had a successor w
 | `credit_lifetime` | 1 s | `backlog_of_a_halt_drains_at_the_capacity` |
 | `shared_block_latency` | 120 ms | `greedy_credential_does_not_delay_steady_traffic` |
 | The client's `MAX_EXTRA_DELAY` | 200 ms | `lookup_flood_during_an_outage_is_held_in_the_client` |
-| The client's `SPACING_PER_READ_KEY` | 1 ms | `many_readers_share_frames_and_queries` |
+| The client's `SPACING_PER_READ_KEY` | 250 µs | `many_readers_share_frames_and_queries` |
+| The client's `SHARED_BARRIER_SPACING` | 3 ms | `concurrent_reads_do_not_run_barriers_back_to_back` |
 | `STORAGE_RETRY_INTERVAL` | 500 ms | `full_disks_lose_nothing_and_payments_resume_when_space_returns` |
 | `RECYCLING_RETRY_INTERVAL` | 2 s | `full_disk_recycles_its_retained_log_without_a_further_checkpoint` |
 | `FULL_DISK_CHECKPOINT_INTERVAL` | 30 s | `nodes_within_their_disk_reserve_free_their_logs_by_early_checkpoints` |
