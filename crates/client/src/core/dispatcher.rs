@@ -43,6 +43,8 @@ pub struct Dispatcher {
     /// Indexed by shard.
     retry_budgets: Vec<RetryBudget>,
     backoff: Backoff,
+    /// The time from the start of a call to its deadline.
+    timeout: Duration,
     /// A queued batch with less time left is dropped. Otherwise a standing backlog would send every
     /// batch just before its deadline, and its commits would all be reported as unknown.
     min_remaining_time: Duration,
@@ -61,6 +63,7 @@ impl Dispatcher {
             tasks: BTreeMap::new(),
             last_task_id: 0,
             backoff,
+            timeout,
             min_remaining_time: (timeout / 4).min(Duration::from_secs(2)),
         }
     }
@@ -522,8 +525,14 @@ impl Dispatcher {
         let has_failed = health_state == HealthState::Failing
             || health_state == HealthState::Unreachable && !is_in_transit;
         // If the alternative skips batches too, both wait for saturated links, which a copy would share.
-        let is_congested =
-            alternative.is_some_and(|node| self.router.get_link(node).health.has_recent_skip(now));
+        // Routes avoid a node after a skip, so in a backlog its last one counts from the call's start.
+        let call_time = MonotonicTime(tracked.task.deadline.0.saturating_sub(self.timeout));
+        let was_backlogged = !tracked.history.has_several_attempts()
+            && attempt.creation_time - call_time
+                > self.router.get_config().get_timing().credit_lifetime;
+        let reference_time = if was_backlogged { call_time } else { now };
+        let is_congested = alternative
+            .is_some_and(|node| self.router.get_link(node).health.has_recent_skip(reference_time));
         let is_lost = is_timed_out && !is_in_transit
             || is_slow_read
             || has_better_replica && (is_skipped && !is_congested || has_failed);

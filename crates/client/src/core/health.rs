@@ -361,8 +361,9 @@ impl Health {
         self.degrade_state(now, HealthState::Slow);
     }
 
-    pub fn has_recent_skip(&self, now: MonotonicTime) -> bool {
-        self.skip_time.is_some_and(|time| now - time < SKIPPED_BATCH_LIFETIME)
+    /// Returns whether the last skip was after `time`, or within `SKIPPED_BATCH_LIFETIME` before it.
+    pub fn has_recent_skip(&self, time: MonotonicTime) -> bool {
+        self.skip_time.is_some_and(|skip_time| time < skip_time + SKIPPED_BATCH_LIFETIME)
     }
 
     pub fn record_timely_batch(&mut self) {

@@ -18,6 +18,8 @@ const MIN_SHARE_DIVISOR: u64 = 64;
 /// Batches are rejected once a credential has exceeded its credits by this many shares, or the node
 /// has exceeded its window by twice as many.
 const MAX_EXCESS_SHARE_COUNT: u64 = 3;
+/// The control periods for which a caller may spend a credit, as in `Timing::credit_lifetime`.
+const CREDIT_PERIOD_COUNT: usize = 5;
 /// The frames with operations that a node aims to receive per block interval and network thread.
 const TARGET_FRAME_COUNT: usize = 48;
 /// The most such frames per second. With their replies, they take about half of a core.
@@ -36,8 +38,10 @@ pub(crate) struct Credits {
     network_thread_count: usize,
     /// The admission limit, per control period.
     share: u64,
-    /// The part of `share` that the node's own backlogs allow. It can fall at once, so a debt from
-    /// older credits is compared with `share`.
+    /// The values of `share` in the preceding periods, newest first. A debt may stem from their
+    /// credits, so it is compared with the largest.
+    previous_shares: [u64; CREDIT_PERIOD_COUNT],
+    /// The part of `share` that the node's own backlogs allow.
     local_share: u64,
     window: AdmissionWindow,
     period_start_time: MonotonicTime,
@@ -54,6 +58,8 @@ pub(crate) struct Credits {
 struct Credential {
     connections: Vec<ConnectionId>,
     credit: u64,
+    /// Of the preceding period. Callers spend it until `credit` reaches them.
+    previous_credit: u64,
     /// The admitted cost that the credits of past periods have not covered.
     debt: u64,
     is_limited: bool,
@@ -84,6 +90,7 @@ impl Credits {
             timing,
             network_thread_count,
             share,
+            previous_shares: [0; CREDIT_PERIOD_COUNT],
             local_share: share,
             window: AdmissionWindow::new(share / MIN_SHARE_DIVISOR),
             period_start_time: MonotonicTime::default(),
@@ -135,8 +142,9 @@ impl Credits {
         let window_cost = self.window.get_max_outstanding_cost(self.local_share);
         let max_outstanding_cost = window_cost.max(MAX_OUTSTANDING_SHARE_COUNT * share)
             + 2 * MAX_EXCESS_SHARE_COUNT * share;
+        let max_share = self.previous_shares.into_iter().fold(self.share.max(credit), u64::max);
         debt == 0
-            || debt < MAX_EXCESS_SHARE_COUNT * self.share.max(credit)
+            || debt < MAX_EXCESS_SHARE_COUNT * max_share
                 && self.window.get_outstanding_cost() < max_outstanding_cost
     }
 
@@ -165,6 +173,8 @@ impl Credits {
         outstanding_cost: u64,
     ) {
         self.period_start_time = now;
+        self.previous_shares.rotate_right(1);
+        self.previous_shares[0] = self.share;
         self.share = compute_share(limit, &self.timing);
         self.local_share = compute_share(local_limit, &self.timing);
         self.window.start_period(outstanding_cost);
@@ -180,7 +190,9 @@ impl Credits {
             now - caller.request_time < self.timing.credit_lifetime
         });
         self.credentials.retain(|_, credential| {
-            credential.debt = credential.debt.saturating_sub(credential.credit);
+            let previous_credit = mem::replace(&mut credential.previous_credit, credential.credit);
+            credential.debt =
+                credential.debt.saturating_sub(credential.credit.max(previous_credit));
             credential.connections.retain(|connection| self.callers.contains_key(connection));
             credential.debt > 0 || !credential.connections.is_empty()
         });
@@ -360,6 +372,21 @@ mod tests {
         credits.record_admission(0, &principals[0], 3 * SHARE);
         credits.record_admission(1, &principals[1], SHARE / 2);
         assert_eq!(principals.map(|principal| credits.can_admit_batch(&principal)), [false, true]);
+    }
+
+    #[test]
+    fn falling_limit_rejects_no_caller_that_spends_its_preceding_credit() {
+        let (mut credits, principal) = (create_credits(), create_principal("a"));
+        let mut spent_credit = SHARE;
+        for (index, limit) in (0..).zip([SHARE, SHARE / 8, SHARE / 8, SHARE / 8]) {
+            let now = NOW + Duration::from_secs(index);
+            credits.start_period(now, [limit; 2], 0);
+            credits.record_frame(now, 0, &principal, u64::MAX);
+            credits.divide_credits();
+            credits.record_admission(0, &principal, spent_credit);
+            assert!(credits.can_admit_batch(&principal), "rejected in period {index}");
+            spent_credit = credits.announce_credit(0).unwrap();
+        }
     }
 
     #[test]
