@@ -31,10 +31,18 @@ and got their outcomes late. The runs stop there, before the history checker. Bo
 4. The leader measures a normal delay for the slow node for 3.0 and 3.4 s. A node reports the median processing time of its last five blocks
    (`node/src/ingest/load_meter.rs`), and this one finishes only about four in that time. The substitution then takes another `MIN_SLOW_DURATION` of 1 s.
 
-**Fix.** None, and none was attempted.
+**Fix.** Partial. The follower's timeout of 600 ms restarts whenever the slow executor raises the watermark, which probably explains the second cause.
+A follower now also executes while the watermark trails the cuts by seven control periods (`node/src/replica/duty.rs`).
+
+| Version | The three longest of the 96 scripted runs |
+| --- | --- |
+| Unchanged | 2.83, 2.40 and 2.31 s |
+| **A backlog of seven periods** | 2.40, 2.31 and 2.21 s |
+| A backlog of five periods, which a saturated cluster reaches sooner | 2.39, 2.26 and 2.07 s |
+| A new leader gives followers a backoff of 1 s (the third cause; not tested further) | 2.40, 2.23 and 1.99 s |
 
 **Tests.** Both seeds pass since the schedules changed in 0.5.0, which is no evidence of a fix. `slow_leader_beside_a_follower_keeps_the_outage_latency` scripts the trigger with the same limit.
 Its 96 runs, with a pause of 2 s, take at most 2.5 s. Of 1,152 runs with other pauses and phases, at least 20 exceeded the limit: by up to 0.2 s after a pause of 1 s, and by up to 2.2 s after one of 3.5 s.
 `known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause` is the expected failure. Its runs were not traced, so the longest may have another cause.
 
-**Cost.** None, because the product is unchanged.
+**Cost.** A follower that is itself slow executes in vain during such a backlog.

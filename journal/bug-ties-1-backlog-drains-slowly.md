@@ -25,6 +25,22 @@ Both copies became entries. The links carry about 660,000 payments/s, the test n
 | The same, and such a skip changes no route | 22 of 24 | 1.0 and 2.2 s |
 | **No resend to a replica that has skipped** | 16 of 16 | |
 
+**Second attempt.** After holds changed the messages' bytes, 3 of 16 seeds still had a backlog in the test's last 2 s. Traces of three slow seeds showed two causes:
+
+1. Routes avoid a node that has skipped, so 3 s later it had no recent skip and got copies again: about 2,000 batches per run.
+   For a batch that waited in the client for over `credit_lifetime`, the 3 s now count from the start of its call.
+2. Nodes rejected 300 to 500 batches of callers that kept to their credits. See [flow-control](flow-control.md).
+
+| Version | Of the seeds 7 to 12, those without a backlog 14 s after the burst |
+| --- | --- |
+| Unchanged | 2 |
+| A skip counts for 10 s, or from the call's start | 2 and 2 |
+| No resend of a skipped batch at all | 2 |
+| A backlogged batch's skip changes no route | 2 |
+| No pushes to a subscriber whose link's window is full | 3 |
+| The same, and a skip counts from the call's start | 4 |
+| **A skip counts from the call's start, and no rejection after a lowered credit** | 6 |
+
 **Cost.** If a node stalls within 3 s of a skip at its sibling, and still answers probes, its batches wait that much longer.
 The margin is small: p99 is still about 0.5 s instead of 0.3 s when the test ends, which varies its 2 s rate by a few percent.
 

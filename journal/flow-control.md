@@ -68,6 +68,25 @@ late as the admission limit allows.
 
 The client's probe timers, the bypass timeout and the leader's commit timer are still separate detectors, outside `Timing`.
 
+## A falling limit rejected callers that kept to their credits
+
+`peak_overload_keeps_the_capacity` had a p99 of 654 ms after holds were added. Plain payments got no new round, and only a demand
+of several deltas grew, by its count. The steady p99 was 350 to 380 ms in all 8 seeds, so the miss came from the start.
+
+The credential that created the accounts counts as active for `credit_lifetime`. So in the first second, the budget alternated between
+0.6 and 1.1 times the capacity. Callers still spent their older credits, the backstop compared their debt with the halved share, and it
+rejected 352 batches. An empty block and a burst followed, whose backlog lasted into the measurement.
+
+| Version, 6 seeds | Highest p99 of second 3 | Of second 4, the first that the test measures |
+| --- | --- | --- |
+| Unchanged | 807 ms | 705 ms |
+| The debt is compared with the largest share of the credit lifetime | 487 ms | 394 ms |
+| **The same, and a period covers the larger of its credit and the preceding one** | 487 ms | 376 ms |
+| Only a credential with demand in the last two periods is active | 370 ms | 364 ms |
+
+The last one was rejected, because a credential with two payments per second would lose `shared_block_latency` between them.
+The cost of the fix: after the limit falls, a caller that ignores its credit is rejected up to five periods later. The window's bound is unchanged.
+
 ## Open
 
 - **A halt of 10 s** at 2M/s took 39 s to drain, at about 2.6M/s. Not traced.
