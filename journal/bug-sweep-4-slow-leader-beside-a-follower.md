@@ -43,6 +43,6 @@ A follower now also executes while the watermark trails the cuts by seven contro
 
 **Tests.** Both seeds pass since the schedules changed in 0.5.0, which is no evidence of a fix. `slow_leader_beside_a_follower_keeps_the_outage_latency` scripts the trigger with the same limit.
 Its 96 runs, with a pause of 2 s, take at most 2.5 s. Of 1,152 runs with other pauses and phases, at least 20 exceeded the limit: by up to 0.2 s after a pause of 1 s, and by up to 2.2 s after one of 3.5 s.
-`known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause` is the expected failure. Its runs were not traced, so the longest may have another cause.
+Those numbers precede the fix. The 192 runs of `slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause` were the expected failure, and pass with it.
 
 **Cost.** A follower that is itself slow executes in vain during such a backlog.

@@ -43,5 +43,6 @@ Both copies became entries. The links carry about 660,000 payments/s, the test n
 
 **Cost.** If a node stalls within 3 s of a skip at its sibling, and still answers probes, its batches wait that much longer.
 The margin is small: p99 is still about 0.5 s instead of 0.3 s when the test ends, which varies its 2 s rate by a few percent.
+The test allows 3%, so any change of timing can still fail a seed whose backlog has drained. One variant of the second fix failed the test, although none of its seeds had a backlog at the end.
 
 **Tests.** `congestion_of_rounds_ends_after_a_burst` and `congestion_of_rounds_ends_after_a_burst_in_every_seed` fail without the fix.

@@ -321,10 +321,9 @@ fn slow_leader_beside_a_follower_keeps_the_outage_latency() {
     }
 }
 
-/// sweep-4. Few runs exceed the limit, so the test ends at the first that does.
+/// sweep-4
 #[test]
-#[should_panic(expected = "a payment took")]
-fn known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause() {
+fn slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause() {
     for (node_count, pause_millis) in [(3, 1000), (3, 3500), (5, 1000), (5, 3500)] {
         check_slow_leader_beside_follower(
             node_count,
