@@ -16,8 +16,15 @@ use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 use crate::interruptions::append_to_feed;
 use crate::ledger_content::LedgerContent;
 
-/// The data directories fix the node's port, so tests take turns by binding this.
-const LOCK_ADDRESS: &str = "127.0.0.1:9760";
+/// A fixture fixes its nodes' ports, so concurrent test runs take turns by binding `lock_port`.
+fn lock_fixture_ports(lock_port: u16) -> TcpListener {
+    let mut listener = None;
+    wait_until("the fixture's ports are free", || {
+        listener = TcpListener::bind(("127.0.0.1", lock_port)).ok();
+        listener.is_some()
+    });
+    listener.unwrap()
+}
 
 /// Generates the credentials of the nodes, and `admin.toml`.
 fn start_nodes(cluster: &TestCluster) -> Vec<BackgroundProcess> {
@@ -49,11 +56,7 @@ fn start_nodes(cluster: &TestCluster) -> Vec<BackgroundProcess> {
 
 #[test]
 fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
-    let mut port_lock = None;
-    wait_until("the node's port is free", || {
-        port_lock = TcpListener::bind(LOCK_ADDRESS).ok();
-        port_lock.is_some()
-    });
+    let _port_lock = lock_fixture_ports(9760);
     for (version, has_settlement) in [("0.2.0", false), ("0.3.0", true), ("0.4.0", true)] {
         let cluster = extract_fixture(&format!("release-{version}.tar.xz"));
         let read_rows = |name| -> Vec<Value> {
@@ -102,6 +105,7 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
 /// until node 1 loses its foreign log.
 #[test]
 fn emptied_node_does_not_confirm_its_source_after_an_upgrade() {
+    let _port_lock = lock_fixture_ports(9770);
     let cluster = extract_fixture("diverged-cluster-0.4.0.tar.xz");
     let mut nodes = start_nodes(&cluster);
     wait_until("a node answers", || !cluster.get_node_statuses().is_empty());
