@@ -1,6 +1,6 @@
 # independent-2: Foreign history files on one node pay an ID twice
 
-Status: fixed
+Status: fixed, except for the limits below
 
 **Found by** a model, in the [independent check](independent-check.md) of 0.5.0.
 
@@ -32,7 +32,30 @@ The other options were compared by reasoning alone.
 
 **Tests.** `foreign_files.rs` has runs and segments of a copy of the same directory, instead of and beside the replica's own, and runs of deleted blocks.
 
-**Limits.** The list is trusted. A node without a readable one adopts the files that it finds, because it would otherwise discard its history after an upgrade or one bad sector.
-A foreign list beside its foreign segments and runs, but with the replica's own checkpoint, is not detected either. Both fall under a machine that lies about its history.
+## A foreign, missing or corrupt list
+
+A node without a readable list adopts the files that it finds, because it would otherwise discard its history after an upgrade or one bad sector. A foreign list accepts its own files.
 On real processes, one of three nodes got all `shard-00000-*` files of a separately run copy, before either had a checkpoint. In two runs of two it reported the copy's mint, and in one a repeated mint committed again.
-Without the list, the same files were quarantined. `known_bug_foreign_files_with_their_list_are_trusted` is the expected failure.
+
+**Fix.** The segments are compared with what the committed digest verifies (`history/comparison.rs`). Separately run copies differ in every non-empty block after they diverge, so one block decides for all earlier ones.
+
+- A checkpoint records a hash of the time and the IDs of the last non-empty block in its segments. A start compares the last such block that both the checkpoint and the segments cover.
+- Each later block that the replica applies, and that history already has, must have the same time and emptiness.
+
+After a difference the node exits and keeps its files, because storage cannot tell which side is foreign.
+
+| Option, compared by reasoning | Problem |
+| --- | --- |
+| The list names the checkpoint | Rejects all files after the return of an older checkpoint, and does nothing without a checkpoint or a list. |
+| A token in the list and in the log, replaced at each start | Does nothing without a list, and needs a new log record with a crash-safe rotation. |
+| **Compare content** | One block read per checkpoint and per start, and a cached directory read per replayed block. That was counted, not timed. |
+
+**Limits.** With a foreign or unreadable list, these files are still trusted:
+
+| Foreign files | Possible fix |
+| --- | --- |
+| Runs, filters or earlier segments beside the replica's own last segment | Rebuild the runs, which needs space and the archive. Chain the blocks' hashes for the segments. |
+| Segments that end before the checkpoint's, so that a sibling supplies the compared block | Compare the end of history before a gap's repair, as before a snapshot. |
+| A catalog that covers the compared block | Read that block from the archive. |
+
+A checkpoint of an earlier release has no hash until it is replaced. `known_bug_foreign_runs_without_a_list_are_trusted` is the expected failure of the first row.

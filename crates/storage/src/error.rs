@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, ShardId};
 use rustix::io::Errno;
 
 use crate::FORMAT_VERSION;
@@ -27,6 +27,13 @@ pub enum StorageError {
          has no line `Locked`"
     )]
     UnfinishedReplay,
+    /// The node must stop, because its duplicate check would miss IDs.
+    #[error(
+        "the history files of shard {shard} differ from its checkpoint or log in block {block}, so \
+         the data directory mixes files of separately run copies; move it away, and start the node \
+         on an empty one"
+    )]
+    ForeignHistory { shard: ShardId, block: BlockNumber },
     /// The writer and this build disagree on the format, so the node must stop.
     #[error(
         "the record at offset {offset} of file {file_name} passes its checksum but does not \

@@ -12,7 +12,7 @@ const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 
 const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
 const LOG_CHECKSUM_SEED: u64 = 1 << 40;
 const OWN_FILES_NAME: &str = "shard-00003-own-files";
-const CHECKPOINT_NAME: &str = "shard-00003-0-8192-deb10b9e05da5eb2.checkpoint";
+const CHECKPOINT_NAME: &str = "shard-00003-0-8192-8581423d1eb99c72.checkpoint";
 const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-1d913a2899abcc18.index";
 const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.0-8192-88454ea59a06c5b2.segment";
 const CATALOG_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-462859617a94f86a.catalog";
@@ -101,7 +101,7 @@ fn files_have_fixed_bytes() {
         (LOG_NAME, 0xbe46_8f09_0bd6_b5c5),
         (INDEX_NAME, 0xf0aa_a518_7a17_69de),
         (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
-        (CHECKPOINT_NAME, 0xf7a2_8838_5858_c06c),
+        (CHECKPOINT_NAME, 0xf22d_855d_0616_9994),
         (OWN_FILES_NAME, 0xfd77_8372_1c41_f78d),
         ("state", 0x91ba_9e95_d0e9_4e9f),
     ];

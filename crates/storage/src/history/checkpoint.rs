@@ -4,10 +4,11 @@
 //! empty blocks need no file. The segment count depends only on the number of operations.
 
 use mergeledger_types::BlockNumber;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::MemoryBlock;
+use super::comparison::{BlockFingerprint, find_last_fingerprint};
 use super::container::{ContainerReader, Extent, write_directory, write_section};
 use super::files::{FileKind, ShardFiles};
 use super::part::{BlockDirectory, write_blocks};
@@ -43,6 +44,16 @@ pub(super) struct CheckpointDirectory {
     /// The checkpoint is usable only if the segments reach this block.
     segment_block: BlockNumber,
     pub tail: BlockDirectory,
+    /// The last non-empty block up to `segment_block`, if it was readable locally.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    fingerprint: Option<BlockFingerprint>,
+}
+
+/// The directories of disk formats 1 and 2 end before this field.
+fn deserialize_trailing_field<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<BlockFingerprint>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 pub(super) struct LoadedCheckpoint {
@@ -50,6 +61,7 @@ pub(super) struct LoadedCheckpoint {
     pub segment_block: BlockNumber,
     /// The non-empty blocks after `segment_block`, up to the checkpoint's block.
     pub tail: Vec<MemoryBlock>,
+    pub fingerprint: Option<BlockFingerprint>,
 }
 
 /// Returns the size of the state and the tail.
@@ -64,13 +76,16 @@ pub(super) fn write_checkpoint_file(
         "checkpoint block {block} exceeds last_block {}",
         view.last_block
     );
+    let segment_block = view.segments.get_last_block().min(block);
+    let fingerprint = find_last_fingerprint(files, view, segment_block)?;
     files.replace_file(FileKind::Checkpoint, |writer, name| {
         let chunks = bytes.chunks(files.options.snapshot_chunk_bytes.max(1));
         let directory = CheckpointDirectory {
             id: CheckpointId::new(block, bytes),
             chunks: chunks.map(|chunk| write_section(writer, chunk)).collect::<Result<_, _>>()?,
-            segment_block: view.segments.get_last_block().min(block),
+            segment_block,
             tail: write_blocks(writer, view.get_memory_blocks_through(block))?,
+            fingerprint,
         };
         let byte_count = writer.get_offset();
         write_directory(writer, name, &directory).map(|end| (end, byte_count))
@@ -80,7 +95,8 @@ pub(super) fn write_checkpoint_file(
 pub(super) fn read_checkpoint_file(
     reader: ContainerReader,
 ) -> Result<LoadedCheckpoint, StorageError> {
-    let CheckpointDirectory { id, segment_block, tail, .. } = reader.read_directory()?;
+    let CheckpointDirectory { id, segment_block, tail, fingerprint, .. } =
+        reader.read_directory()?;
     let bytes = reader.read_span(0, id.length)?;
     if CheckpointId::new(id.block, &bytes) != id {
         return Err(reader.create_corruption_error("state checksum mismatch"));
@@ -90,5 +106,10 @@ pub(super) fn read_checkpoint_file(
             .map_err(|error| reader.create_corruption_error(error))
     });
     let tail = tail.collect::<Result<_, _>>()?;
-    Ok(LoadedCheckpoint { checkpoint: Checkpoint { block: id.block, bytes }, segment_block, tail })
+    Ok(LoadedCheckpoint {
+        checkpoint: Checkpoint { block: id.block, bytes },
+        segment_block,
+        tail,
+        fingerprint,
+    })
 }

@@ -1,15 +1,21 @@
-//! Compares the end of a replica's history with a sibling's, before a snapshot continues it.
+//! Compares the end of a replica's history with a sibling's, before a snapshot continues it, and its
+//! segments with its checkpoint and its applied blocks, which the committed digest verifies.
 //!
 //! A snapshot replaces the chained digest, which would otherwise expose a divergence. Siblings compare
 //! digests every few blocks, so only a replica's last blocks can have diverged unnoticed. A history
 //! from another copy of the ledger differs in its last non-empty block, or in the empty ones after it.
 
 use mergeledger_types::{BlockNumber, DecidedBlock};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ShardStore;
 use super::block::{BlockHeader, EncodedBlock};
-use super::export::{BlockSequence, estimate_transfer_bytes};
-use super::files::BlockRange;
+use super::checkpoint::LoadedCheckpoint;
+use super::export::{BlockSequence, estimate_transfer_bytes, read_encoded_blocks};
+use super::files::{BlockRange, ShardFiles};
+use super::lookup::find_block_time;
+use super::state::View;
 use crate::StorageError;
 
 /// The compared range ends with the non-empty block that reaches either limit.
@@ -24,7 +30,90 @@ pub(super) enum Comparison {
     Unusable,
 }
 
+/// Identifies a non-empty block by its time and its IDs, however a replica has encoded it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct BlockFingerprint {
+    block: BlockNumber,
+    hash: u64,
+}
+
+impl BlockFingerprint {
+    fn compute(encoded: &EncodedBlock) -> Option<Self> {
+        let DecidedBlock { block, timestamp_micros, operations, .. } =
+            encoded.decode_operations().ok()?;
+        let hashes = (operations.get_rows().iter())
+            .map(|row| xxh3_64_with_seed(&row.id.0.to_le_bytes(), timestamp_micros));
+        Some(Self { block, hash: hashes.fold(0, u64::wrapping_add) })
+    }
+}
+
+/// Reads the last non-empty block up to `last_block` in the segments. Returns `None` if there is
+/// none, or if it is corrupt.
+pub(super) fn find_last_fingerprint(
+    files: &ShardFiles,
+    view: &View,
+    last_block: BlockNumber,
+) -> Result<Option<BlockFingerprint>, StorageError> {
+    let range = BlockRange { first: view.catalog.get_last_block() + 1, last: last_block };
+    let read_last_block = || {
+        let segments = view.segments.get_segments_from(range.first).iter().rev();
+        for segment in segments.filter(|segment| segment.blocks.first <= last_block) {
+            let reader = segment.open_reader(files)?;
+            for part in reader.select_parts(range).iter().rev() {
+                let directory = reader.load_directory(part)?;
+                if let Some(block) = directory.iter().rfind(|it| it.header.block <= last_block) {
+                    return block.read_block(&reader.file).map(Some);
+                }
+            }
+        }
+        Ok(None)
+    };
+    let block = files.skip_corruption(read_last_block())?.flatten();
+    Ok(block.as_ref().and_then(BlockFingerprint::compute))
+}
+
+/// Fails if the segments of `view`, which must reach `loaded.segment_block`, have another last
+/// non-empty block than the history that `loaded` was written with.
+pub(super) fn check_checkpoint_history(
+    files: &ShardFiles,
+    view: &View,
+    loaded: &LoadedCheckpoint,
+) -> Result<(), StorageError> {
+    let last_block = view.last_block.min(loaded.checkpoint.block);
+    let tail_block = loaded.tail.iter().rfind(|block| block.get_block() <= last_block);
+    let expected =
+        tail_block.map_or(loaded.fingerprint, |it| BlockFingerprint::compute(&it.encoded));
+    let Some(expected) = expected else { return Ok(()) };
+    match find_last_fingerprint(files, view, last_block)? {
+        Some(actual) if actual != expected => Err(StorageError::ForeignHistory {
+            shard: files.shard,
+            block: actual.block.max(expected.block),
+        }),
+        _ => Ok(()),
+    }
+}
+
 impl ShardStore {
+    /// Panics if history has `block` with another time or emptiness. A deleted or unreadable block is
+    /// not compared. Separately run copies cut their blocks at different times, so the part's cached
+    /// directory suffices.
+    pub(super) fn assert_stored_block_matches(&self, block: &DecidedBlock) {
+        let expected_time = (!block.operations.is_empty()).then_some(block.timestamp_micros);
+        let differs = self.read_view(|files, view| {
+            if block.block <= view.catalog.get_last_block()
+                || find_block_time(files, view, block.block)? == expected_time
+            {
+                return Ok(false);
+            }
+            // A corrupt block is left to the repair.
+            let range = BlockRange::from_block(block.block);
+            read_encoded_blocks(files, view, range, 0, |_| 0).map(|_| true)
+        });
+        let error =
+            StorageError::ForeignHistory { shard: self.get_files().shard, block: block.block };
+        assert!(!differs.unwrap_or(false), "{error}");
+    }
+
     /// Returns the last local blocks. The range is empty if there is none.
     pub(super) fn find_compared_range(&self) -> Result<BlockRange, StorageError> {
         self.read_view(|files, view| {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::archive::{Catalog, find_unindexed_ranges, open_catalog, open_retained_segments};
 use super::checkpoint::{Checkpoint, LoadedCheckpoint, read_checkpoint_file};
+use super::comparison::check_checkpoint_history;
 use super::file_name::FileName;
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::Run;
@@ -40,7 +41,7 @@ pub(super) fn recover_shard(files: &ShardFiles) -> Result<RecoveredShard, Storag
         match found.build_state(files)? {
             Ok(state) => {
                 remove_superseded_segments(files, &state.view.segments)?;
-                return Ok(apply_checkpoint(state, found.checkpoint));
+                return apply_checkpoint(files, state, found.checkpoint);
             }
             // It and the later segments stay detached until it can be indexed.
             Err(segment) => last_usable_block = segment.first.saturating_sub(1),
@@ -299,16 +300,19 @@ fn merge_rebuilt_runs(
     }
 }
 
-fn apply_checkpoint(mut state: HistoryState, loaded: Option<LoadedCheckpoint>) -> RecoveredShard {
-    let checkpoint = loaded.and_then(|LoadedCheckpoint { checkpoint, segment_block, tail }| {
-        let block = checkpoint.block;
-        if segment_block > state.view.last_block {
-            state.unusable_checkpoint = Some(UnusableCheckpoint { block, segment_block });
-            return None;
-        }
-        state.extend_history(tail, block);
-        state.checkpoint_block = Some(block);
-        Some(checkpoint)
-    });
-    RecoveredShard { state, checkpoint }
+fn apply_checkpoint(
+    files: &ShardFiles,
+    mut state: HistoryState,
+    loaded: Option<LoadedCheckpoint>,
+) -> Result<RecoveredShard, StorageError> {
+    let Some(loaded) = loaded else { return Ok(RecoveredShard { state, checkpoint: None }) };
+    let (block, segment_block) = (loaded.checkpoint.block, loaded.segment_block);
+    if segment_block > state.view.last_block {
+        state.unusable_checkpoint = Some(UnusableCheckpoint { block, segment_block });
+        return Ok(RecoveredShard { state, checkpoint: None });
+    }
+    check_checkpoint_history(files, &state.view, &loaded)?;
+    state.extend_history(loaded.tail, block);
+    state.checkpoint_block = Some(block);
+    Ok(RecoveredShard { state, checkpoint: Some(loaded.checkpoint) })
 }

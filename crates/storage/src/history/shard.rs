@@ -62,7 +62,8 @@ impl ShardStore {
     ///
     /// # Panics
     ///
-    /// If a block was skipped. Empty blocks must be appended too.
+    /// If a block was skipped. Empty blocks must be appended too. Also if history has another block
+    /// of that number, as a [`StorageError::ForeignHistory`].
     pub fn append_block(&self, block: DecidedBlock) {
         let state = self.0.state.lock();
         let last_block = state.view.last_block;
@@ -75,6 +76,9 @@ impl ShardStore {
         let window =
             is_needed.then(|| state.recent_ranges.choose_window(&block, &state.view.segments));
         drop(state);
+        if block.block <= last_block {
+            self.assert_stored_block_matches(&block);
+        }
         let encoded = window.map(|window| MemoryBlock::encode(&block, window));
         self.0.state.lock().extend_history(encoded, block.block);
     }

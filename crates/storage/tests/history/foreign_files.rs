@@ -69,22 +69,65 @@ fn files_of_another_history_are_quarantined_and_repaired() {
     }
 }
 
-/// The remainder of independent-2.
-#[test]
-#[should_panic(expected = "the replica serves another history")]
-fn known_bug_foreign_files_with_their_list_are_trusted() {
-    let (chain, foreign_chain) = (generate_chain(3), generate_chain(4));
-    let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
-    let foreign = Replica::create_at_block(&foreign_chain, LAST_BLOCK, TINY_OPTIONS);
+fn replace_history_files(replica: &Replica, foreign: &Replica) {
     for suffix in [".index", ".segment"] {
-        remove_files(&replica, suffix);
-        copy_files(&foreign, &replica, suffix);
+        remove_files(replica, suffix);
+        copy_files(foreign, replica, suffix);
     }
     replica.disk.replace_files(OWN_FILES_NAME, &foreign.disk);
+}
+
+#[test]
+fn foreign_files_that_the_list_accepts_are_refused_by_the_checkpoint() {
+    let (chain, foreign_chain) = (generate_chain(3), generate_chain(4));
+    let foreign = Replica::create_at_block(&foreign_chain, LAST_BLOCK, TINY_OPTIONS);
+    let list_faults: [fn(&MemoryDisk); 3] = [
+        |_| {},
+        |disk| disk.remove_file(OWN_FILES_NAME).unwrap(),
+        |disk| disk.corrupt_byte(OWN_FILES_NAME, 0),
+    ];
+    for inject_fault in list_faults {
+        for checkpoint_block in [1, 5, LAST_BLOCK] {
+            let mut replica = Replica::create_at_block(&chain, checkpoint_block, TINY_OPTIONS);
+            replica.apply_through(&chain, chain.get_last_block()).unwrap();
+            replace_history_files(&replica, &foreign);
+            inject_fault(&replica.disk);
+            for _ in 0..2 {
+                let result = replica.restart();
+                assert!(matches!(result, Err(StorageError::ForeignHistory { .. })), "{result:?}");
+            }
+        }
+    }
+}
+
+/// The copy has diverged after the checkpoint.
+#[test]
+#[should_panic(expected = "differ from its checkpoint or log in block 3")]
+fn foreign_files_that_the_list_accepts_are_refused_by_the_replayed_log() {
+    let (chain, mut foreign_chain) = (generate_chain(3), generate_chain(4));
+    foreign_chain.blocks.iter_mut().for_each(|block| block.timestamp_micros += 1);
+    foreign_chain.blocks[..2].clone_from_slice(&chain.blocks[..2]);
+    let mut replica = Replica::create_at_block(&chain, 2, TINY_OPTIONS);
+    let foreign = Replica::create_at_block(&foreign_chain, LAST_BLOCK, TINY_OPTIONS);
+    replace_history_files(&replica, &foreign);
     replica.restart().unwrap();
-    let ids = list_ids(&foreign_chain.blocks[0]);
-    let stored = replica.history.find_operations(&ids, replica.history.get_last_block());
-    assert!(stored.unwrap_or_default().is_empty(), "the replica serves another history");
+    replica.apply_next_block(&chain).unwrap();
+}
+
+/// The remainder of independent-2.
+#[test]
+#[should_panic(expected = "the replica misses IDs")]
+fn known_bug_foreign_runs_without_a_list_are_trusted() {
+    let chain = generate_chain(3);
+    let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
+    let foreign = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
+    remove_files(&replica, ".index");
+    copy_files(&foreign, &replica, ".index");
+    replica.disk.remove_file(OWN_FILES_NAME).unwrap();
+    replica.restart().unwrap();
+    let ids = list_ids(&chain.blocks[0]);
+    let stored = replica.history.find_operations(&ids, chain.get_last_block()).unwrap();
+    assert_eq!(stored.len(), ids.len(), "the replica misses IDs");
 }
 
 #[test]
