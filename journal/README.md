@@ -412,6 +412,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
+[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
 
 ### Not reached
@@ -419,5 +420,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
-[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
+[sweep-5](bug-sweep-5-node-replacement-loses-the-quorum.md),
+[sweep-6](bug-sweep-6-latency-recovers-late.md),
 [wallet-1](bug-wallet-1-captured-leg-is-not-netted.md).

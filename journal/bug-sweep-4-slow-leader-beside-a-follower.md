@@ -1,6 +1,6 @@
 # sweep-4: a leader that becomes slow while its sibling follows delays payments by 3 s
 
-Status: not reached
+Status: partly fixed
 
 **Found by** the simulator, run by a model: seeds 62871 and 88443. It was not tried on real processes.
 
@@ -44,5 +44,6 @@ A follower now also executes while the watermark trails the cuts by seven contro
 **Tests.** Both seeds pass since the schedules changed in 0.5.0, which is no evidence of a fix. `slow_leader_beside_a_follower_keeps_the_outage_latency` scripts the trigger with the same limit.
 Its 96 runs, with a pause of 2 s, take at most 2.5 s. Of 1,152 runs with other pauses and phases, at least 20 exceeded the limit: by up to 0.2 s after a pause of 1 s, and by up to 2.2 s after one of 3.5 s.
 Those numbers precede the fix. The 192 runs of `slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause` were the expected failure, and pass with it.
+One of 12 further configurations took 2.99 s. It is the new expected failure, `known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_a_long_pause`.
 
 **Cost.** A follower that is itself slow executes in vain during such a backlog.

@@ -49,7 +49,7 @@ The load model gave the following for the 10 s after the failure, in one run eac
 Five rows keep their pace through two such faults.
 
 A cut that raises the watermark grows by 16 bytes per shard, also on an idle ledger, and a report by 16 bytes per replica and block. An executed block's log record loses its vote of about 22 bytes.
-Each balance change has one more addition. Throughput and catch-up time on real processes were not measured.
+Each balance change has one more addition. With all other changes of 0.5.0 through `6e3b58c7`, `peak` took 1.39 to 1.60 CPU-s per million, against 1.36 to 1.57 in 0.4.0. Catch-up time was not measured.
 
 ## Limits
 

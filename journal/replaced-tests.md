@@ -14,7 +14,7 @@ that remove an assertion, a test, a constant or a duration. It judged deleted Ru
 | Saturated CPU, 12 nodes | Subtracts 1.5 bytes per cached byte, a factor fitted to the product. | The factor 1 is now an expected failure of memory-1. |
 | Saturated CPU, 3 nodes | The memory bound applies only with full caches. | The bound on a new cluster is now an expected failure of memory-1. |
 | 500 clients | Now an expected failure of known-19, with up to 2,000 clients. | The original load and bound are its second step. Only the simulator guards the partial fix. |
-| sweep-4, seeds 62871 and 88443 | Replaced by a passing scenario with the same limit. | The bug is open. The scenario with other pauses is now its expected failure. |
+| sweep-4, seeds 62871 and 88443 | Replaced by a passing scenario with the same limit. | The bug is open. A scenario with a longer pause is its expected failure. |
 | Seeded runs | Half of the seeds have sweeps, and a fifth have wrong data. | More coverage, but a pinned seed may no longer reach its bug's trigger. Not checked. |
 | Divergence in seeded runs | Real miscomputations, only under rules 5. | Earlier rules have no such fault. |
 | known-27 | Requires a status without account data, instead of a refused configuration. | The promise is narrower, as the README says. |

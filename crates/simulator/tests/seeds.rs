@@ -87,3 +87,17 @@ fn seed_replays_exactly() {
         assert_eq!(run_wallet_seed(seed), run_wallet_seed(seed), "wallet seed {seed}");
     }
 }
+
+/// sweep-5
+#[test]
+#[should_panic(expected = "nodes are still being added or removed")]
+fn known_bug_replacement_of_nodes_beside_other_faults_completes() {
+    run_seed(12_405);
+}
+
+/// sweep-6
+#[test]
+#[should_panic(expected = "calls still exceed 500ms")]
+fn known_bug_latency_recovers_within_three_seconds_of_an_outage() {
+    run_seed(73_452);
+}

@@ -332,3 +332,10 @@ fn slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause() {
         );
     }
 }
+
+/// sweep-4
+#[test]
+#[should_panic(expected = "a payment took")]
+fn known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_a_long_pause() {
+    check_slow_leader_beside_follower(5, 5000, &[600, 800, 1100, 1600, 3000, 5000]);
+}
