@@ -98,3 +98,12 @@ It did not read the checker's `account.rs` and `periods.rs`. The verdicts are mo
 | `known_bug_refund_uses_period_caps`, the audits of the executor and the simulator, the S3 server | More assertions. | Stricter. |
 | The checker's rules, `random_runs_*` | New cases for holds and counts. Only new probes are exempt, and wallet seeds must reach them. | As strict for other operations. |
 | Python recipes and `DOCUMENTED_ERRORS`; expected CSV rows | Native holds, new fields and columns. | The same cases. |
+
+## After `8e435cfd`
+
+Another model, which wrote neither change, read both. The verdicts are model-labelled.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_node_repairs_a_sector_that_the_scrub_cannot_read` | Fails the twelfth read instead of the fourth, because a start now reads the segment six times. | As strict: it is still a direct read of the scrub's data. |
+| `rows_that_were_written_twice_count_once` | Expects the statement's three new columns. | As strict. |

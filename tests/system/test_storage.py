@@ -101,9 +101,10 @@ def test_node_repairs_a_sector_that_the_scrub_cannot_read():
     wait_until(lambda: find_first_segment(cluster, 1), 30, "the first segment")
     time.sleep(5)
     cluster.stop_nodes(1)
-    # strace counts per thread. With random IDs, only the scrub reads the segment four times.
+    # strace counts per thread. A start reads the segment six times, and each step of the scrub
+    # four times, of which the last is the data.
     options = ["-P", find_first_segment(cluster, 1), "-e", "trace=pread64,fcntl"]
-    options += ["-e", "inject=pread64:error=ENODATA:when=4"]
+    options += ["-e", "inject=pread64:error=ENODATA:when=12"]
     cluster.node_prefixes[1] = ["strace", "-D", "-f", "-qq", "-o", "trace", *options]
 
     def has_exited():
