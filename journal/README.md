@@ -373,6 +373,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-1](bug-sweep-1-clients-return-to-a-slow-node.md),
 [sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
 [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
+[sweep-5](bug-sweep-5-simulated-operator-omits-a-loss.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
@@ -420,6 +421,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
-[sweep-5](bug-sweep-5-node-replacement-loses-the-quorum.md),
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
 [wallet-1](bug-wallet-1-captured-leg-is-not-netted.md).

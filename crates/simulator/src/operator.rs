@@ -74,9 +74,8 @@ impl Operator {
         // A sequencer without a quorum waits for every voter that is not declared lost.
         if cluster.get_time() >= self.next_declaration_time && cluster.find_leader().is_none() {
             self.next_declaration_time = cluster.get_time() + COMMAND_TIMEOUT;
-            for &node in
-                self.destroyed_nodes.iter().filter(|&&node| config.find_node(node).is_some())
-            {
+            // A node can become a voter before any process has applied the `config` that adds it.
+            for &node in &self.destroyed_nodes {
                 start_command(AdminCommand::DeclareNodeLost(node), cluster);
             }
         }

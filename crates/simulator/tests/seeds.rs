@@ -90,9 +90,10 @@ fn seed_replays_exactly() {
 
 /// sweep-5
 #[test]
-#[should_panic(expected = "nodes are still being added or removed")]
-fn known_bug_replacement_of_nodes_beside_other_faults_completes() {
-    run_seed(12_405);
+fn destroyed_voter_outside_the_applied_configuration_is_declared_lost() {
+    for seed in [12_405, 65_577, 82_980] {
+        run_seed(seed);
+    }
 }
 
 /// sweep-6
