@@ -241,6 +241,11 @@ impl LatencyHistogram {
         self.0.value_at_quantile(quantile) as f64 / 1e3
     }
 
+    /// Includes the whole bucket of `min_millis`, which is at most 1% wide.
+    pub fn count_from_millis(&self, min_millis: f64) -> u64 {
+        self.0.count_between((min_millis * 1e3) as u64, u64::MAX)
+    }
+
     fn merge_from(&mut self, other: &Self) {
         self.0.add(&other.0).expect("all histograms have the same bounds");
     }

@@ -105,6 +105,9 @@ pub struct LatencyReport {
 pub struct TimelineEntry {
     pub second: usize,
     pub committed: u64,
+    pub outcomes: u64,
+    /// Those that took over 500 ms, which gives any longer window's p99 a verdict.
+    pub late_outcomes: u64,
     pub latency_ms: LatencyReport,
     pub read_latency_ms: LatencyReport,
 }
@@ -198,6 +201,8 @@ impl StepReport {
                 .map(|(second, entry)| TimelineEntry {
                     second,
                     committed: entry.committed_count,
+                    outcomes: entry.latency.count_from_millis(0.0),
+                    late_outcomes: entry.latency.count_from_millis(MAX_SUSTAINED_P99_MILLIS),
                     latency_ms: (&entry.latency).into(),
                     read_latency_ms: (&entry.read_latency).into(),
                 })
