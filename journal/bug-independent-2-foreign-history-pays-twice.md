@@ -1,6 +1,6 @@
 # independent-2: Foreign history files on one node pay an ID twice
 
-Status: fixed, except for the limits below
+Status: fixed
 
 **Found by** a model, in the [independent check](independent-check.md) of 0.5.0.
 
@@ -16,7 +16,7 @@ A lookup of the mint returned 404, its repeat committed again, and the balance w
 **Cause.** The files have valid checksums. Nothing binds a run to its segment, or a segment to the committed digest, and one replica searches old IDs.
 
 **Fix.** `shard-N-own-files` lists the directory checksum of each history file before that file gets its name. A start quarantines all others, which the usual repair then replaces.
-Unlike the manifest of 0.4.0, it has no fallback for a file that it omits. The checkpoint is not listed, because the committed digest verifies it.
+Unlike the manifest of 0.4.0, it has no fallback for a file that it omits.
 
 The other options were compared by reasoning alone.
 
@@ -34,7 +34,7 @@ The other options were compared by reasoning alone.
 
 ## A foreign, missing or corrupt list
 
-A node without a readable list adopts the files that it finds, because it would otherwise discard its history after an upgrade or one bad sector. A foreign list accepts its own files.
+At first, a node without a readable list adopted the files that it found, so that it kept its history after an upgrade or one bad sector. A foreign list accepted its own files.
 On real processes, one of three nodes got all `shard-00000-*` files of a separately run copy, before either had a checkpoint. In two runs of two it reported the copy's mint, and in one a repeated mint committed again.
 
 **Fix.** The segments are compared with what the committed digest verifies (`history/comparison.rs`). Separately run copies differ in every non-empty block after they diverge, so one block decides for all earlier ones.
@@ -50,12 +50,27 @@ After a difference the node exits and keeps its files, because storage cannot te
 | A token in the list and in the log, replaced at each start | Does nothing without a list, and needs a new log record with a crash-safe rotation. |
 | **Compare content** | One block read per checkpoint and per start, and a cached directory read per replayed block. That was counted, not timed. |
 
-**Limits.** With a foreign or unreadable list, these files are still trusted:
+## Some of a copy's files without the own list
 
-| Foreign files | Possible fix |
+The comparison still trusted foreign runs, filters or earlier segments beside the replica's own last segment, segments that end before the checkpoint's, and a catalog that covers the compared block.
+
+**Fix.** The committed digest verifies the checkpoint, so trust now starts there.
+
+- The list contains the checkpoint, and counts only if it does. All files that remain are then of one replica.
+- The checkpoint holds a copy of the list, which replaces a list that is missing, corrupt or foreign. Of the later files, only the segment with the compared block is kept, and its runs are rebuilt.
+  So one bad sector costs the files since the last checkpoint, and not the whole history.
+- With neither, only files of disk formats 1 and 2 are kept.
+- A sibling's blocks cannot hide foreign ones behind a gap. Those that fill a gap must match the unusable checkpoint's hash, and a snapshot compares the segments after the last gap.
+
+| Option, compared by reasoning | Problem |
 | --- | --- |
-| Runs, filters or earlier segments beside the replica's own last segment | Rebuild the runs, which needs space and the archive. Chain the blocks' hashes for the segments. |
-| Segments that end before the checkpoint's, so that a sibling supplies the compared block | Compare the end of history before a gap's repair, as before a snapshot. |
-| A catalog that covers the compared block | Read that block from the archive. |
+| Quarantine everything without a list | One bad sector ends a ledger of one node. A foreign list still passes. |
+| Two copies of the list | Two more syncs per flush. A foreign list still passes. |
+| Chain the blocks' hashes | Reads all of history at such a start, and catalogs have no such hash. |
 
-A checkpoint of an earlier release has no hash until it is replaced. `known_bug_foreign_runs_without_a_list_are_trusted` is the expected failure of the first row.
+**Cost.** Each checkpoint also writes the list, and grows by about 20 bytes per history file. That was counted, not timed.
+
+**Tests.** `foreign_files_are_not_used_without_the_replicas_list` has 81 combinations of list faults, file kinds, block ranges and checkpoints. Three other tests there have the catalog and the gaps.
+
+**What no release can check.** Files of releases up to 0.4.0 record no origin, so the first start after the upgrade can only compare their last segment.
+A node that is given a foreign checkpoint with its list and only its first segments, repairs a part of the gap, and then copies from a sibling whose checkpoint precedes the compared block, compares only the repaired blocks. That order has no test.

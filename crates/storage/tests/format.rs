@@ -12,7 +12,7 @@ const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 
 const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
 const LOG_CHECKSUM_SEED: u64 = 1 << 40;
 const OWN_FILES_NAME: &str = "shard-00003-own-files";
-const CHECKPOINT_NAME: &str = "shard-00003-0-8192-8581423d1eb99c72.checkpoint";
+const CHECKPOINT_NAME: &str = "shard-00003-0-8192-82b2c80917b2e6ca.checkpoint";
 const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-1d913a2899abcc18.index";
 const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.0-8192-88454ea59a06c5b2.segment";
 const CATALOG_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-462859617a94f86a.catalog";
@@ -101,8 +101,8 @@ fn files_have_fixed_bytes() {
         (LOG_NAME, 0xbe46_8f09_0bd6_b5c5),
         (INDEX_NAME, 0xf0aa_a518_7a17_69de),
         (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
-        (CHECKPOINT_NAME, 0xf22d_855d_0616_9994),
-        (OWN_FILES_NAME, 0xfd77_8372_1c41_f78d),
+        (CHECKPOINT_NAME, 0x26c7_a67d_d1f6_2269),
+        (OWN_FILES_NAME, 0x1e20_1963_727d_67d8),
         ("state", 0x91ba_9e95_d0e9_4e9f),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
@@ -364,8 +364,8 @@ proptest! {
         let error = open_sample_files(directory.path()).unwrap_err();
         prop_assert!(error.to_string().starts_with("file state is corrupt"));
         let names = FileDisk::open(directory.path()).unwrap().list_files("").unwrap();
-        let index_name = format!("quarantine-{INDEX_NAME}.1");
+        let [index_name, segment_name] = [INDEX_NAME, SEGMENT_NAME].map(|name| format!("quarantine-{name}.1"));
         let list_name = "shard-00003-corrupt-files";
-        prop_assert_eq!(names, [LOG_NAME, &index_name, CHECKPOINT_NAME, SEGMENT_NAME, list_name, OWN_FILES_NAME, "state"]);
+        prop_assert_eq!(names, [LOG_NAME, &index_name, &segment_name, CHECKPOINT_NAME, list_name, OWN_FILES_NAME, "state"]);
     }
 }

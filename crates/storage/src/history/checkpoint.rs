@@ -3,6 +3,8 @@
 //! Because that *tail* of history is stored here, a checkpoint never forces a small segment, and
 //! empty blocks need no file. The segment count depends only on the number of operations.
 
+use std::collections::BTreeSet;
+
 use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -11,6 +13,7 @@ use super::block::MemoryBlock;
 use super::comparison::{BlockFingerprint, find_last_fingerprint};
 use super::container::{ContainerReader, Extent, write_directory, write_section};
 use super::files::{FileKind, ShardFiles};
+use super::own_files::Entry;
 use super::part::{BlockDirectory, write_blocks};
 use super::state::View;
 use crate::StorageError;
@@ -46,14 +49,17 @@ pub(super) struct CheckpointDirectory {
     pub tail: BlockDirectory,
     /// The last non-empty block up to `segment_block`, if it was readable locally.
     #[serde(deserialize_with = "deserialize_trailing_field")]
-    fingerprint: Option<BlockFingerprint>,
+    pub fingerprint: Option<BlockFingerprint>,
+    /// The replica's other files when this one was written.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    pub own_files: BTreeSet<Entry>,
 }
 
 /// The directories of disk formats 1 and 2 end before this field.
-fn deserialize_trailing_field<'de, D: Deserializer<'de>>(
+fn deserialize_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
-) -> Result<Option<BlockFingerprint>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 pub(super) struct LoadedCheckpoint {
@@ -86,6 +92,7 @@ pub(super) fn write_checkpoint_file(
             segment_block,
             tail: write_blocks(writer, view.get_memory_blocks_through(block))?,
             fingerprint,
+            own_files: files.list_own_history_files(),
         };
         let byte_count = writer.get_offset();
         write_directory(writer, name, &directory).map(|end| (end, byte_count))

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ShardStore;
-use super::block::{BlockHeader, EncodedBlock};
+use super::block::{BlockHeader, EncodedBlock, MemoryBlock};
 use super::checkpoint::LoadedCheckpoint;
 use super::export::{BlockSequence, estimate_transfer_bytes, read_encoded_blocks};
 use super::files::{BlockRange, ShardFiles};
 use super::lookup::find_block_time;
-use super::state::View;
+use super::segment::Segment;
+use super::state::{UnusableCheckpoint, View};
 use crate::StorageError;
 
 /// The compared range ends with the non-empty block that reaches either limit.
@@ -33,7 +34,7 @@ pub(super) enum Comparison {
 /// Identifies a non-empty block by its time and its IDs, however a replica has encoded it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct BlockFingerprint {
-    block: BlockNumber,
+    pub block: BlockNumber,
     hash: u64,
 }
 
@@ -114,11 +115,46 @@ impl ShardStore {
         assert!(!differs.unwrap_or(false), "{error}");
     }
 
-    /// Returns the last local blocks. The range is empty if there is none.
+    /// Fails if a sibling's `blocks`, which continue history through `last_block`, contradict the
+    /// checkpoint that a gap made unusable. The segments before the gap are then foreign too.
+    pub(super) fn check_unusable_checkpoint(
+        &self,
+        blocks: &[MemoryBlock],
+        last_block: BlockNumber,
+    ) -> Result<(), StorageError> {
+        let checkpoint = self.lock_state().unusable_checkpoint;
+        let Some(UnusableCheckpoint { segment_block, fingerprint: Some(expected), .. }) =
+            checkpoint
+        else {
+            return Ok(());
+        };
+        let range = BlockRange { first: self.get_last_block() + 1, last: last_block };
+        let compared_range =
+            range.intersect_range(BlockRange { first: expected.block, last: segment_block });
+        let actual = blocks.iter().rfind(|block| compared_range.contains_block(block.get_block()));
+        let actual = actual.and_then(|block| BlockFingerprint::compute(&block.encoded));
+        if actual == range.contains_block(expected.block).then_some(expected) {
+            return Ok(());
+        }
+        Err(StorageError::ForeignHistory { shard: self.get_files().shard, block: expected.block })
+    }
+
+    /// Returns the last local blocks, which may be in detached segments. The range is empty if there
+    /// is none.
     pub(super) fn find_compared_range(&self) -> Result<BlockRange, StorageError> {
         self.read_view(|files, view| {
-            let all =
-                BlockRange { first: view.catalog.get_last_block() + 1, last: view.last_block };
+            let detached_segments = self.find_last_detached_segments(view);
+            let (all, memory_blocks, segments) = match &detached_segments[..] {
+                [] => {
+                    let first = view.catalog.get_last_block() + 1;
+                    let all = BlockRange { first, last: view.last_block };
+                    (all, &view.memory_blocks[..], view.segments.get_segments_from(first))
+                }
+                segments @ [first, ..] => {
+                    let last = segments[segments.len() - 1].blocks.last;
+                    (BlockRange { last, ..first.blocks }, &[][..], segments)
+                }
+            };
             let max_bytes = MAX_RESPONSE_COUNT * files.options.snapshot_chunk_bytes as u64;
             let (mut block_count, mut byte_count) = (0, 0);
             let mut reaches_limit = |header: &&BlockHeader| {
@@ -126,11 +162,11 @@ impl ShardStore {
                     (block_count + 1, byte_count + estimate_transfer_bytes(header));
                 block_count >= MAX_BLOCK_COUNT || byte_count >= max_bytes
             };
-            let headers = view.memory_blocks.iter().map(|block| &block.encoded.header);
+            let headers = memory_blocks.iter().map(|block| &block.encoded.header);
             if let Some(header) = headers.rev().find(&mut reaches_limit) {
                 return Ok(BlockRange { first: header.block, ..all });
             }
-            for segment in view.segments.get_segments_from(all.first).iter().rev() {
+            for segment in segments.iter().rev() {
                 let Some(reader) = files.skip_corruption(segment.open_reader(files))? else {
                     continue;
                 };
@@ -144,6 +180,15 @@ impl ShardStore {
             }
             Ok(all)
         })
+    }
+
+    /// Returns the consecutive segments after the last gap, in block order, if they end after `view`.
+    fn find_last_detached_segments(&self, view: &View) -> Vec<Segment> {
+        let state = self.lock_state();
+        let is_adjacent =
+            |later: &Segment, earlier: &Segment| later.blocks.first == earlier.blocks.last + 1;
+        let segments = state.detached_segments.chunk_by(is_adjacent).next().unwrap_or_default();
+        segments.iter().rev().filter(|it| it.blocks.last > view.last_block).copied().collect()
     }
 
     /// Compares a prefix of `range` with a sibling's `sequence`.

@@ -308,7 +308,8 @@ fn apply_checkpoint(
     let Some(loaded) = loaded else { return Ok(RecoveredShard { state, checkpoint: None }) };
     let (block, segment_block) = (loaded.checkpoint.block, loaded.segment_block);
     if segment_block > state.view.last_block {
-        state.unusable_checkpoint = Some(UnusableCheckpoint { block, segment_block });
+        let fingerprint = loaded.fingerprint;
+        state.unusable_checkpoint = Some(UnusableCheckpoint { block, segment_block, fingerprint });
         return Ok(RecoveredShard { state, checkpoint: None });
     }
     check_checkpoint_history(files, &state.view, &loaded)?;

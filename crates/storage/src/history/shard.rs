@@ -332,6 +332,7 @@ impl ShardStore {
         let Some(blocks) = sequence.load_blocks(self.get_last_block() + 1) else {
             return Ok(false);
         };
+        self.check_unusable_checkpoint(&blocks, last)?;
         // This comes first so that memory stays bounded while the disk is full.
         self.complete_flushes(first.saturating_sub(1))?;
         self.lock_state().extend_history(blocks, last);

@@ -208,7 +208,7 @@ pub enum SnapshotProgress {
     /// The response was stale, repeated or malformed.
     Ignored,
     SourceHasNoCheckpoint,
-    /// The source has other outcomes for this block. The receiver has changed nothing.
+    /// The source has other outcomes for this block. The receiver has kept its checkpoint.
     HistoryDiffers(BlockNumber),
     /// The shard durably has the source's checkpoint, or kept a newer one of its own. Reopen it.
     Installed,
@@ -299,6 +299,9 @@ impl SnapshotReceiver {
         match result {
             Err(StorageError::Corrupt { .. }) if !self.shard_store.lock_state().is_closed => {
                 Ok(SnapshotProgress::Continue)
+            }
+            Err(StorageError::ForeignHistory { block, .. }) => {
+                Ok(SnapshotProgress::HistoryDiffers(block))
             }
             result => result,
         }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::archive::Catalog;
 use super::block::{MemoryBlock, count_blocks_through};
+use super::comparison::BlockFingerprint;
 use super::dense_range::RecentRanges;
 use super::files::BlockRange;
 use super::index::Run;
@@ -51,6 +52,7 @@ impl View {
 pub(super) struct UnusableCheckpoint {
     pub block: BlockNumber,
     pub segment_block: BlockNumber,
+    pub fingerprint: Option<BlockFingerprint>,
 }
 
 #[derive(Default)]

@@ -1,12 +1,14 @@
 //! Files with valid names and checksums that another replica has written.
 
+use std::{ops::RangeInclusive, sync::Arc};
+
 use mergeledger_storage::*;
 use mergeledger_types::BlockNumber;
 
 use crate::archive::{MIXED_IDS, complete_index, create_archived_replica, create_deletion};
-use crate::chain::{Chain, IdKind, list_ids};
+use crate::chain::{Chain, IdKind};
 use crate::migration::{FileNaming, convert_files};
-use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, TINY_OPTIONS};
+use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, SHARD, TINY_OPTIONS};
 
 const LAST_BLOCK: u64 = 12;
 
@@ -77,27 +79,97 @@ fn replace_history_files(replica: &Replica, foreign: &Replica) {
     replica.disk.replace_files(OWN_FILES_NAME, &foreign.disk);
 }
 
+const LIST_FAULTS: [fn(&Replica, &Replica); 3] = [
+    |replica, foreign| replica.disk.replace_files(OWN_FILES_NAME, &foreign.disk),
+    |replica, _| replica.disk.remove_file(OWN_FILES_NAME).unwrap(),
+    |replica, _| replica.disk.corrupt_byte(OWN_FILES_NAME, 0),
+];
+
+/// Replaces those files of `replica` that end with `suffix`, and start in `blocks`.
+fn replace_files(replica: &Replica, foreign: &Replica, suffix: &str, blocks: &RangeInclusive<u64>) {
+    let is_selected =
+        |name: &&String| blocks.contains(&name.split('-').nth(2).unwrap().parse().unwrap());
+    for name in replica.list_files(suffix).iter().filter(is_selected) {
+        replica.disk.remove_file(name).unwrap();
+    }
+    for name in foreign.list_files(suffix).iter().filter(is_selected) {
+        replica.disk.replace_files(name, &foreign.disk);
+    }
+}
+
+/// independent-2. Only a segment with the checkpoint's last block may cause a refusal.
 #[test]
-fn foreign_files_that_the_list_accepts_are_refused_by_the_checkpoint() {
+fn foreign_files_are_not_used_without_the_replicas_list() {
     let (chain, foreign_chain) = (generate_chain(3), generate_chain(4));
+    let sibling = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
     let foreign = Replica::create_at_block(&foreign_chain, LAST_BLOCK, TINY_OPTIONS);
-    let list_faults: [fn(&MemoryDisk); 3] = [
-        |_| {},
-        |disk| disk.remove_file(OWN_FILES_NAME).unwrap(),
-        |disk| disk.corrupt_byte(OWN_FILES_NAME, 0),
-    ];
-    for inject_fault in list_faults {
-        for checkpoint_block in [1, 5, LAST_BLOCK] {
-            let mut replica = Replica::create_at_block(&chain, checkpoint_block, TINY_OPTIONS);
-            replica.apply_through(&chain, chain.get_last_block()).unwrap();
-            replace_history_files(&replica, &foreign);
-            inject_fault(&replica.disk);
-            for _ in 0..2 {
-                let result = replica.restart();
-                assert!(matches!(result, Err(StorageError::ForeignHistory { .. })), "{result:?}");
+    for inject_fault in LIST_FAULTS {
+        for suffixes in [&[".index"][..], &[".segment"], &[".index", ".segment"]] {
+            for blocks in [1..=3, 4..=6, 1..=LAST_BLOCK] {
+                for checkpoint_block in [1, 5, LAST_BLOCK] {
+                    let mut replica =
+                        Replica::create_at_block(&chain, checkpoint_block, TINY_OPTIONS);
+                    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+                    suffixes.iter().for_each(|it| replace_files(&replica, &foreign, it, &blocks));
+                    inject_fault(&replica, &foreign);
+                    match replica.restart().and_then(|()| replica.repair_from(&sibling)) {
+                        Ok(()) => {
+                            assert_eq!(replica.applied_block, BlockNumber(checkpoint_block));
+                            replica.apply_through(&chain, chain.get_last_block()).unwrap();
+                            replica.verify_history(&chain).unwrap();
+                        }
+                        Err(StorageError::ForeignHistory { block, .. }) => {
+                            assert!(suffixes.contains(&".segment") && blocks.contains(&block.0));
+                            let result = replica.restart();
+                            assert!(matches!(result, Err(StorageError::ForeignHistory { .. })));
+                        }
+                        Err(error) => panic!("{error}"),
+                    }
+                }
             }
         }
     }
+}
+
+#[test]
+fn foreign_catalog_is_not_used_with_its_list() {
+    let (_, foreign, recorded) = create_archived_replica(&MIXED_IDS);
+    while foreign.history.delete_oldest_segment(&create_deletion(recorded)).unwrap() > 0 {}
+    let chain = generate_chain(3);
+    let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
+    let names = copy_files(&foreign, &replica, ".catalog");
+    replica.disk.replace_files(OWN_FILES_NAME, &foreign.disk);
+    replica.restart().unwrap();
+    assert_quarantined(&replica, &names);
+    replica.verify_history(&chain).unwrap();
+}
+
+#[test]
+fn sibling_does_not_fill_the_gap_before_a_foreign_checkpoint() {
+    let sibling = Replica::create_at_block(&generate_chain(3), LAST_BLOCK, TINY_OPTIONS);
+    let mut replica = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
+    replica.list_files(".segment")[3..].iter().for_each(|it| replica.disk.remove_file(it).unwrap());
+    replica.restart().unwrap();
+    let result = replica.repair_from(&sibling);
+    assert!(matches!(result, Err(StorageError::ForeignHistory { .. })), "{result:?}");
+    // A snapshot would otherwise compare only the sibling's blocks, and replace the checkpoint.
+    assert_eq!(replica.history.find_restored_checkpoint_block(), None);
+}
+
+#[test]
+fn snapshot_does_not_attach_foreign_segments_after_a_gap() {
+    let sibling = Replica::create_at_block(&generate_chain(3), LAST_BLOCK, TINY_OPTIONS);
+    let replica = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
+    remove_files(&replica, ".checkpoint");
+    replica.disk.remove_file(&replica.list_files(".segment")[0]).unwrap();
+    let store = Store::new(Arc::new(replica.disk.clone()), TINY_OPTIONS);
+    let mut receiver = SnapshotReceiver::new(&store, SHARD).unwrap();
+    let mut progress = SnapshotProgress::Continue;
+    while progress == SnapshotProgress::Continue {
+        let response = sibling.history.serve_snapshot_request(&receiver.create_request()).unwrap();
+        progress = receiver.handle_response(&response).unwrap();
+    }
+    assert!(matches!(progress, SnapshotProgress::HistoryDiffers(_)), "{progress:?}");
 }
 
 /// The copy has diverged after the checkpoint.
@@ -108,26 +180,25 @@ fn foreign_files_that_the_list_accepts_are_refused_by_the_replayed_log() {
     foreign_chain.blocks.iter_mut().for_each(|block| block.timestamp_micros += 1);
     foreign_chain.blocks[..2].clone_from_slice(&chain.blocks[..2]);
     let mut replica = Replica::create_at_block(&chain, 2, TINY_OPTIONS);
-    let foreign = Replica::create_at_block(&foreign_chain, LAST_BLOCK, TINY_OPTIONS);
+    let mut foreign = Replica::open(replica.disk.create_deep_copy(), TINY_OPTIONS).unwrap();
+    foreign.apply_through(&foreign_chain, chain.get_last_block()).unwrap();
     replace_history_files(&replica, &foreign);
     replica.restart().unwrap();
     replica.apply_next_block(&chain).unwrap();
 }
 
-/// The remainder of independent-2.
 #[test]
-#[should_panic(expected = "the replica misses IDs")]
-fn known_bug_foreign_runs_without_a_list_are_trusted() {
+fn replica_without_a_list_keeps_a_segment_that_has_grown_since_its_checkpoint() {
     let chain = generate_chain(3);
-    let mut replica = Replica::create_at_block(&chain, LAST_BLOCK, TINY_OPTIONS);
-    let foreign = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
-    remove_files(&replica, ".index");
-    copy_files(&foreign, &replica, ".index");
-    replica.disk.remove_file(OWN_FILES_NAME).unwrap();
-    replica.restart().unwrap();
-    let ids = list_ids(&chain.blocks[0]);
-    let stored = replica.history.find_operations(&ids, chain.get_last_block()).unwrap();
-    assert_eq!(stored.len(), ids.len(), "the replica misses IDs");
+    for inject_fault in &LIST_FAULTS[1..] {
+        let mut replica = Replica::create_at_block(&chain, 4, GROWING_OPTIONS);
+        replica.apply_through(&chain, chain.get_last_block()).unwrap();
+        inject_fault(&replica, &replica);
+        replica.restart().unwrap();
+        assert_eq!(replica.applied_block, BlockNumber(4));
+        replica.apply_through(&chain, chain.get_last_block()).unwrap();
+        replica.verify_history(&chain).unwrap();
+    }
 }
 
 #[test]
@@ -154,7 +225,7 @@ fn foreign_runs_of_locally_deleted_blocks_are_rebuilt_from_the_archive() {
 }
 
 #[test]
-fn first_start_without_a_readable_list_adopts_the_files() {
+fn start_without_a_readable_list_keeps_the_own_files_and_lists_them() {
     let chain = generate_chain(3);
     let foreign = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
     let faults: [fn(&Replica); 3] = [

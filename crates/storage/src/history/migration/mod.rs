@@ -23,7 +23,7 @@ use super::part::iter_block_sections;
 use crate::{PAGE_BYTES, StorageError, read_atomic_file};
 
 /// The last disk format whose names record no end.
-const MAX_MIGRATED_VERSION: u32 = 2;
+pub(super) const MAX_MIGRATED_VERSION: u32 = 2;
 
 /// A file has several ends if a repair has replaced it, or was interrupted.
 type Manifest = BTreeMap<FileKind, Vec<FileEnd>>;
@@ -144,7 +144,9 @@ fn is_padding(reader: &ContainerReader, start: u64, end: u64) -> Result<bool, St
         && reader.read_span(start, end - start)?.iter().all(|&byte| byte == 0))
 }
 
-fn discard_corruption<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+pub(super) fn discard_corruption<T>(
+    result: Result<T, StorageError>,
+) -> Result<Option<T>, StorageError> {
     match result {
         Err(StorageError::Corrupt { .. }) => Ok(None),
         result => result.map(Some),
