@@ -4,6 +4,7 @@ use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{decode_prefix, encode};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
+use crate::cap_window::CapWindow;
 use crate::effects::{ChainLink, EffectsFormat};
 use crate::input_checksum::compute_input_checksum;
 use crate::state::LedgerState;
@@ -42,7 +43,11 @@ impl LedgerState {
         let queue_checksum = compute_input_checksum(&self.queue.operations, EffectsFormat::Current);
         let bytes =
             encode(&(&self.supply, self.may_have_deferrals, &self.queue.ages, queue_checksum));
-        let checksum = self.table.get_checksum_sum().wrapping_add(self.holds.get_checksum());
+        let checksum = self
+            .table
+            .get_checksum_sum()
+            .wrapping_add(self.holds.get_checksum())
+            .wrapping_add(self.cap_window.as_ref().map_or(0, CapWindow::compute_checksum));
         ShardDigest { effects: self.digest as u64, state: xxh3_64_with_seed(&bytes, checksum) }
     }
 }

@@ -5,6 +5,7 @@
 //! | format | one byte; see [`EffectsFormat`] |
 //! | block, previous digest, [`Decisions`] | postcard |
 //! | [`SettlementEffects`], in the current format | postcard |
+//! | [`CapWindowChange`], if the block has a window | postcard |
 //! | created accounts, with balance 0 | as in a checkpoint |
 //! | new limits, by ascending account index | postcard |
 //! | balance changes, by ascending account index | their count; columns of index and difference |
@@ -25,6 +26,7 @@ use mergeledger_types::{AssetId, BlockNumber, Limits, Posting};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::cap_window::CapWindowChange;
 use crate::counter_changes::{CounterChange, CounterColumns, encode_counter_changes};
 use crate::hash::mix_words;
 use crate::index_column::{IndexColumn, encode_indices};
@@ -39,6 +41,9 @@ use crate::worklist::{Disposition, Position};
 pub fn encode_format(may_have_deferrals: bool) -> u8 {
     if may_have_deferrals { 1 } else { 2 }
 }
+
+/// Is set in the first byte of a checkpoint or of effects that have a cap window.
+pub const CAP_WINDOW_FLAG: u8 = 1 << 6;
 
 /// Returns `may_have_deferrals`.
 pub fn decode_format(format: u8) -> Result<bool, DecodeError> {
@@ -93,6 +98,9 @@ pub struct Decisions {
     pub format: EffectsFormat,
     #[serde(skip)]
     pub settlements: SettlementEffects,
+    /// Its amounts are the owner's, which [`encode_effects`] adds.
+    #[serde(skip)]
+    pub cap_window: Option<CapWindowChange>,
 }
 
 /// The amounts of the mints and burns that this shard committed.
@@ -221,25 +229,38 @@ pub struct AccountChanges {
     /// The table has these and `counter_changes` already.
     pub changes: Vec<BalanceChange>,
     pub counter_changes: Vec<CounterChange>,
+    /// See [`CapWindowChange::added_amounts`].
+    pub capped_amounts: Vec<(AccountIndex, [u64; 2])>,
     pub checksum: u64,
 }
 
 pub fn encode_effects(
     link: ChainLink,
-    decisions: Decisions,
-    AccountChanges { created_accounts, new_limits, changes, counter_changes, checksum }: AccountChanges,
+    mut decisions: Decisions,
+    account_changes: AccountChanges,
 ) -> AppliedEffects {
+    let AccountChanges {
+        created_accounts,
+        new_limits,
+        changes,
+        counter_changes,
+        capped_amounts,
+        checksum,
+    } = account_changes;
+    let format_byte = decisions.format.encode(decisions.may_have_deferrals)
+        | decisions.cap_window.as_ref().map_or(0, |_| CAP_WINDOW_FLAG);
     let mut output = Vec::with_capacity(
         128 + decisions.dispositions.len() * 12
             + (changes.len() + counter_changes.len()) * 8
             + created_accounts.len(),
     );
-    encode_into(
-        &(decisions.format.encode(decisions.may_have_deferrals), link, &decisions),
-        &mut output,
-    );
+    encode_into(&(format_byte, link, &decisions), &mut output);
     if decisions.format == EffectsFormat::Current {
         encode_into(&decisions.settlements, &mut output);
+    }
+    if let Some(change) = &mut decisions.cap_window {
+        change.added_amounts = capped_amounts;
+        encode_into(change, &mut output);
     }
     output.extend_from_slice(&created_accounts);
     encode_into(&new_limits, &mut output);
@@ -276,7 +297,8 @@ impl<'a> ReceivedEffects<'a> {
     pub fn decode(bytes: &'a Bytes) -> Result<Self, DecodeError> {
         let (mut input, digest) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
         let (content, digest) = (input, u128::from_le_bytes(*digest));
-        let (format, may_have_deferrals) = EffectsFormat::decode(decode_prefix(&mut input)?)?;
+        let format_byte: u8 = decode_prefix(&mut input)?;
+        let (format, may_have_deferrals) = EffectsFormat::decode(format_byte & !CAP_WINDOW_FLAG)?;
         if xxh3_128(content) != digest {
             return Err(DecodeError::from_value(
                 "digest of the effects",
@@ -289,7 +311,10 @@ impl<'a> ReceivedEffects<'a> {
             EffectsFormat::Released => SettlementEffects::default(),
             EffectsFormat::Current => decode_prefix(&mut input)?,
         };
-        let decisions = Decisions { may_have_deferrals, format, settlements, ..decisions };
+        let has_cap_window = format_byte & CAP_WINDOW_FLAG != 0;
+        let cap_window = has_cap_window.then(|| decode_prefix(&mut input)).transpose()?;
+        let decisions =
+            Decisions { may_have_deferrals, format, settlements, cap_window, ..decisions };
         Ok(Self { link, decisions, bytes, account_changes: input, digest })
     }
 
@@ -302,6 +327,8 @@ impl<'a> ReceivedEffects<'a> {
         let balance_columns = self.bytes.slice_ref(input);
         let differences = Differences::decode(input, table)?;
         validate_indices(new_limits.iter().map(|entry| entry.0), table)?;
+        let capped_amounts = self.decisions.cap_window.iter().flat_map(|it| &it.added_amounts);
+        validate_indices(capped_amounts.map(|entry| entry.0), table)?;
         let checksum = apply_balance_changes(table, &differences.balances)
             .wrapping_add(table.apply_counter_changes(&differences.counters));
         if checksum != differences.checksum {

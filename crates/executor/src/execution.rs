@@ -8,6 +8,7 @@ use mergeledger_types::{
     StoredOperation, iter_postings,
 };
 
+use crate::cap_window::{CapWindow, CapWindowChange};
 use crate::deduplication::{Deduplication, resolve_repeats};
 use crate::effects::{Decisions, EffectsFormat, Supply, SupplyByAsset};
 use crate::inbox::Inbox;
@@ -84,6 +85,8 @@ impl StagedBlock {
             format,
             supply_changes: SupplyByAsset::new(),
             settlements: Default::default(),
+            cap_window: (input.cap_window)
+                .map(|number| CapWindowChange { number, added_amounts: Vec::new() }),
         };
         let owner = Owner::new(options.shard_count, input.block, input.timestamp_micros);
         let operations = input.operations;
@@ -145,6 +148,13 @@ impl StagedBlock {
         let admitted = resolve_repeats(worklist, unresolved_indices, stored, seed, dispositions);
         self.planned_positions.extend(admitted);
         self.planned_positions.sort_unstable();
+    }
+
+    /// `previous` is the window after the previous block. It must precede the first step.
+    pub fn attach_cap_window(&mut self, previous: Option<CapWindow>) {
+        if let Some(change) = &self.decisions.cap_window {
+            self.owner.set_cap_window(CapWindow::start_block(previous, change.number));
+        }
     }
 
     /// Follows [`Self::attach_queue`]. `state` is that after the previous block.

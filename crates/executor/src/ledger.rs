@@ -11,6 +11,7 @@ use mergeledger_types::{
     ShardCount, ShardId, ShardSummary, StoredOperation,
 };
 
+use crate::cap_window::CapWindow;
 use crate::effects::{AppliedEffects, ChainLink, ReceivedEffects, encode_effects};
 use crate::execution::StagedBlock;
 use crate::holds::OpenHold;
@@ -24,7 +25,7 @@ use crate::versions::{BeforeImage, Snapshot};
 use crate::worklist::Worklist;
 use crate::{
     BlockInput, BlockResults, BlockStatistics, FindParentState, FinishedBlock, HashSeed, IdSet,
-    Inbox, Outbox, Progress, READABLE_BLOCK_COUNT,
+    Inbox, MAX_READABLE_BLOCK_COUNT, Outbox, Progress, READABLE_BLOCK_COUNT, READABLE_DURATION,
 };
 
 /// One shard's accounts, open holds, deferred queue, supply totals and digest.
@@ -70,7 +71,7 @@ impl ShardLedger {
     }
 
     /// Returns the checkpoint before `effects`, which are those of the last blocks in order. It lacks
-    /// the deferred queue, so only a [`crate::Replay`] may load it. Returns `None` if those blocks
+    /// the deferred queue and the cap window, so only a [`crate::Replay`] may load it. Returns `None` if those blocks
     /// update an older account, because effects do not record its previous limits.
     pub fn encode_earlier_checkpoint(
         &self,
@@ -182,6 +183,7 @@ impl ShardLedger {
         assert_eq!(block, self.state.block + 1, "a staged block must follow the newest block");
         self.abort_block();
         staged_block.attach_queue(&self.state.queue, &unresolved_indices, stored);
+        staged_block.attach_cap_window(self.state.cap_window.clone());
         staged_block.plan_settlements(&self.state, find_parent_state);
         self.staged_block = Some(staged_block);
     }
@@ -296,6 +298,9 @@ impl ShardLedger {
             next_queue,
         } = derive_outcomes(state.block, std::mem::take(&mut state.queue), operations, &decisions);
         state.holds.apply_changes(&decisions.settlements.hold_changes);
+        let previous_window = state.cap_window.take();
+        state.cap_window =
+            decisions.cap_window.as_ref().map(|it| CapWindow::apply_change(previous_window, it));
         let may_have_deferrals = decisions.may_have_deferrals;
         (state.queue, state.may_have_deferrals) = (next_queue, may_have_deferrals);
         for (&asset, &change) in &decisions.supply_changes {
@@ -341,9 +346,22 @@ impl ShardLedger {
     fn drop_expired_images(&mut self) {
         let pinned_count =
             self.oldest_pinned_block.map_or(0, |block| self.state.block.0.saturating_sub(block.0));
-        while self.before_images.len() as u64 > pinned_count.max(READABLE_BLOCK_COUNT) {
+        let retained_count = pinned_count.max(self.count_readable_blocks());
+        while self.before_images.len() as u64 > retained_count {
             self.before_images.pop_front();
         }
+    }
+
+    fn count_readable_blocks(&self) -> u64 {
+        if self.state.cap_window.is_none() {
+            return READABLE_BLOCK_COUNT;
+        }
+        let min_micros =
+            self.state.timestamp_micros.saturating_sub(READABLE_DURATION.as_micros() as u64);
+        let images = &self.before_images;
+        let expired_count = images.partition_point(|it| it.previous_timestamp_micros < min_micros);
+        ((images.len() - expired_count) as u64)
+            .clamp(READABLE_BLOCK_COUNT, MAX_READABLE_BLOCK_COUNT)
     }
 
     pub fn is_block_readable(&self, block: BlockNumber) -> bool {

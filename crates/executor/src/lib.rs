@@ -15,6 +15,7 @@
 //! The crate is pure. Messages and effects are functions of the committed state and the block's
 //! input, so they are byte-identical on all replicas of a shard.
 
+mod cap_window;
 mod combiner;
 mod counter_changes;
 mod deduplication;
@@ -61,7 +62,7 @@ mod version1;
 mod versions;
 mod worklist;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::{client::OperationResult, rules::RulesVersion, status::HotAccount};
@@ -98,6 +99,10 @@ pub const MAX_AGE: u8 = mergeledger_protocol::rules::MAX_DEFERRAL_COUNT;
 
 /// The blocks before the newest that stay readable without a pin.
 pub const READABLE_BLOCK_COUNT: u64 = 8;
+/// With early cuts, so do all blocks of this much block time.
+const READABLE_DURATION: Duration = Duration::from_millis(1600);
+/// Bounds those while block time stands still.
+const MAX_READABLE_BLOCK_COUNT: u64 = 320;
 
 /// One shard's share of a cut.
 #[derive(Clone, Debug)]
@@ -105,6 +110,8 @@ pub struct BlockInput {
     pub block: BlockNumber,
     pub rules_version: RulesVersion,
     pub timestamp_micros: u64,
+    /// The window whose blocks share each per-block cap. Without one, the block has its own allowances.
+    pub cap_window: Option<u64>,
     /// The assets registered as of this block, sorted.
     pub assets: Arc<[AssetId]>,
     /// The cut's batches in order, validated at ingest. IDs may repeat.

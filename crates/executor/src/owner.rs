@@ -11,6 +11,7 @@ use mergeledger_types::{
 };
 
 use crate::BlockStatistics;
+use crate::cap_window::{CapWindow, select_capped_amounts};
 use crate::counter_changes::{CounterChange, Counters};
 use crate::delta::{Allowance, DemandKind, Limit, Side, compute_headroom};
 use crate::demand::{AccountOperation, ReceivedDemand, ReceivedDemands, decode_account_operations};
@@ -89,6 +90,11 @@ impl Owner {
         }
     }
 
+    /// `window` has the usage of the earlier blocks. It must precede the first step.
+    pub fn set_cap_window(&mut self, window: CapWindow) {
+        self.staged_limits.cap_window = Some(window);
+    }
+
     pub fn get_usage_count(&self) -> usize {
         self.usages.len()
     }
@@ -142,8 +148,9 @@ impl Owner {
             }
             AccountOperation::Update { account: id, ref patch } => {
                 let index = table.find_index(id).ok_or(RefusalReason::AccountNotFound)?;
-                let account = self.get_staged_account(table, index);
-                let limits = account.limits.apply_patch(patch);
+                let account = table.get_account(index);
+                let limits =
+                    self.staged_limits.get_limits(index, account.limits).apply_patch(patch);
                 if !(Account { limits, ..account }).is_within_limits() {
                     return Err(RefusalReason::BalanceOutsideLimits);
                 }
@@ -387,7 +394,7 @@ impl Owner {
         let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
         let (mut change_count, mut max_entry_count, mut counter_changes) =
             (0, 0, Vec::with_capacity(if table.may_have_periods() { usages.len() } else { 0 }));
-        let mut usage_index = 0;
+        let (mut usage_index, mut capped_amounts) = (0, Vec::new());
         let collect_change = |usage: &Usage, account: FoundAccount| {
             let (amounts, extension) =
                 (usage.get_amounts(&large_amounts), extensions.find_extension(usage_index));
@@ -405,6 +412,7 @@ impl Owner {
                     &staged_limits,
                     &used_amounts,
                     &mut counter_changes,
+                    &mut capped_amounts,
                 )
             } else {
                 compute_checked_difference(account.record, amounts)
@@ -423,9 +431,17 @@ impl Owner {
         changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
         sort_by_radix(&mut counter_changes, table.get_account_count(), |it| it.account_index);
         let checksum = balance_checksum.wrapping_add(table.apply_counter_changes(&counter_changes));
+        capped_amounts.sort_unstable();
         let new_limits = staged_limits.into_updates();
         (
-            AccountChanges { created_accounts, new_limits, changes, counter_changes, checksum },
+            AccountChanges {
+                created_accounts,
+                new_limits,
+                changes,
+                counter_changes,
+                capped_amounts,
+                checksum,
+            },
             BlockStatistics { max_account_entry_count: max_entry_count.into(), hottest_accounts },
         )
     }
@@ -486,13 +502,15 @@ fn extend_usage(
     if *used_count > max_count { 0 } else { allowance }
 }
 
-/// Returns the change of the balance, and adds that of the counters to `counter_changes`.
+/// Returns the change of the balance, and adds that of the counters to `counter_changes`. In a window,
+/// it adds the usage of per-block caps to `capped_amounts`.
 #[inline(never)]
 fn compute_extended_difference(
     found: &FoundAccount,
     staged_limits: &StagedLimits,
     used_amounts: &UsedAmounts,
     counter_changes: &mut Vec<CounterChange>,
+    capped_amounts: &mut Vec<(AccountIndex, [u64; 2])>,
 ) -> i64 {
     staged_limits.visit_account(
         found,
@@ -503,6 +521,11 @@ fn compute_extended_difference(
                 (Counters { held: account.held, period_usage }, Counters::from(&new_account));
             if new != old {
                 counter_changes.push(CounterChange::new(found.index, &old, &new));
+            }
+            if staged_limits.cap_window.is_some()
+                && let Some(amounts) = select_capped_amounts(&account.limits, used_amounts.gross)
+            {
+                capped_amounts.push((found.index, amounts));
             }
             new_account.balance.wrapping_sub(account.balance)
         },

@@ -22,6 +22,10 @@ pub enum PlantedBug {
     MidnightKeepsCount,
     /// The count of debits starts at 0 in each block.
     BlockResetsCount,
+    /// Each block of a window gets the whole per-block cap.
+    BlockResetsCapUsage,
+    /// The usage of a per-block cap outlasts every second window.
+    WindowKeepsCapUsage,
     FloorIgnoresHeld,
     CeilingIgnoresHeld,
     SweepKeepIncludesHeld,
@@ -56,8 +60,8 @@ pub(crate) fn is_planted(bug: PlantedBug) -> bool {
 }
 
 /// `staged` is `stored` with the limits and the correct usage at the start of a block.
-pub(crate) fn inject_staged_account(stored: &Account, mut staged: Account) -> Account {
-    let Account { held, limits, .. } = &mut staged;
+pub(crate) fn inject_staged_account(stored: &Account, staged: &mut Account) {
+    let Account { held, limits, .. } = staged;
     // An update would store the wrong limit.
     match PLANTED_BUG.get().filter(|_| stored.limits == *limits) {
         Some(PlantedBug::FloorIgnoresHeld) => {
@@ -68,7 +72,7 @@ pub(crate) fn inject_staged_account(stored: &Account, mut staged: Account) -> Ac
         }
         _ => {}
     }
-    inject_period_usage(stored, staged)
+    *staged = inject_period_usage(stored, *staged);
 }
 
 fn inject_period_usage(stored: &Account, staged: Account) -> Account {
@@ -90,6 +94,15 @@ fn inject_period_usage(stored: &Account, staged: Account) -> Account {
         _ => new,
     };
     Account { period_usage, ..staged }
+}
+
+/// Returns the window to which the usage of window `previous` is attributed by a block of `next`.
+pub(crate) fn inject_cap_window(previous: u64, next: u64) -> Option<u64> {
+    match PLANTED_BUG.get() {
+        Some(PlantedBug::BlockResetsCapUsage) => None,
+        Some(PlantedBug::WindowKeepsCapUsage) if previous / 2 == next / 2 => Some(next),
+        _ => Some(previous),
+    }
 }
 
 /// Takes the kind of a demand of a hold or a settlement.

@@ -45,7 +45,7 @@ impl LedgerState {
             (state.block, state.digest) =
                 (state.block.saturating_sub(1), received.link.previous_digest);
         }
-        state.queue = Default::default();
+        (state.queue, state.cap_window) = Default::default();
         Ok((min_updated_index >= state.account_count).then(|| state.encode_checkpoint()))
     }
 }

@@ -1,15 +1,17 @@
-//! What governs an account in a staged block: that block's updates of limits, and its time.
+//! What governs an account in a staged block: that block's updates of limits, its time, and its window.
 
 use std::collections::BTreeMap;
 
 use mergeledger_types::{Account, Limits, PeriodUsage};
 
+use crate::cap_window::CapWindow;
 use crate::table::{AccountIndex, FoundAccount};
 
 const FILTER_WORD_COUNT: usize = 32;
 
 pub struct StagedLimits {
     timestamp_micros: u64,
+    pub cap_window: Option<CapWindow>,
     updates: BTreeMap<AccountIndex, Limits>,
     /// Has a bit for each key of `updates`, so that most accounts need no search.
     filter: [u64; FILTER_WORD_COUNT],
@@ -22,7 +24,12 @@ fn locate_filter_bit(index: AccountIndex) -> (usize, u64) {
 
 impl StagedLimits {
     pub fn new(timestamp_micros: u64) -> Self {
-        Self { timestamp_micros, updates: BTreeMap::new(), filter: [0; FILTER_WORD_COUNT] }
+        Self {
+            timestamp_micros,
+            cap_window: None,
+            updates: BTreeMap::new(),
+            filter: [0; FILTER_WORD_COUNT],
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -41,11 +48,17 @@ impl StagedLimits {
         self.filter[word_index] & bit != 0
     }
 
-    /// Gives the table's `account` the limits and the period usage at the start of the block.
+    /// Returns the limits that the block would store for an account that has `stored_limits`.
+    pub fn get_limits(&self, index: AccountIndex, stored_limits: Limits) -> Limits {
+        self.updates.get(&index).copied().unwrap_or(stored_limits)
+    }
+
+    /// Gives the table's `account` the limits and the period usage at the start of the block. Its
+    /// per-block caps become what the window has left of them.
     #[inline(always)]
     pub fn stage_account(&self, index: AccountIndex, account: Account) -> Account {
         let update = self.may_have_update(index).then(|| self.updates.get(&index));
-        self.apply_update(account, update.flatten())
+        self.apply_update(index, account, update.flatten())
     }
 
     /// Calls `visit` with the table's period usage and the staged account.
@@ -59,7 +72,7 @@ impl StagedLimits {
         if !self.may_have_update(found.index)
             && let Some(stored) = found.find_daily_debit_account()
         {
-            visit(stored.period_usage, self.apply_update(stored, None))
+            visit(stored.period_usage, self.apply_update(found.index, stored, None))
         } else {
             let stored = found.to_account();
             visit(stored.period_usage, self.stage_account(found.index, stored))
@@ -67,9 +80,14 @@ impl StagedLimits {
     }
 
     #[inline(always)]
-    fn apply_update(&self, account: Account, update: Option<&Limits>) -> Account {
+    fn apply_update(
+        &self,
+        index: AccountIndex,
+        account: Account,
+        update: Option<&Limits>,
+    ) -> Account {
         let (periods, usage) = (account.limits.periods, account.period_usage);
-        let staged = if let Some(&limits) = update {
+        let mut staged = if let Some(&limits) = update {
             let period_usage =
                 usage.change_limits(&periods, &limits.periods, self.timestamp_micros);
             Account { limits, period_usage, ..account }
@@ -77,7 +95,10 @@ impl StagedLimits {
             Account { period_usage: usage.advance_time(&periods, self.timestamp_micros), ..account }
         };
         #[cfg(feature = "planted-bugs")]
-        let staged = crate::planted_bugs::inject_staged_account(&account, staged);
+        crate::planted_bugs::inject_staged_account(&account, &mut staged);
+        if let Some(window) = &self.cap_window {
+            window.subtract_usage(index, &mut staged.limits);
+        }
         staged
     }
 

@@ -1,7 +1,8 @@
 //! A shard's committed state, and its checkpoint format.
 //!
-//! A checkpoint is its [format](encode_format) (one byte), a postcard [`Header`], and the accounts in
-//! creation order. If one of them has period limits, the block's time follows, and then the open
+//! A checkpoint is its [format](encode_format) (one byte), a postcard [`Header`], the newest block's
+//! [`CapWindow`] if it has one, and the accounts in creation order.
+//! If one of them has period limits, the block's time follows, and then the open
 //! holds, if there are any. It is equal on all replicas at one block. The storage layer adds the checksum.
 
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
@@ -9,7 +10,8 @@ use mergeledger_types::{BlockNumber, Operation, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_AGE;
-use crate::effects::{SupplyByAsset, decode_format, encode_format};
+use crate::cap_window::CapWindow;
+use crate::effects::{CAP_WINDOW_FLAG, SupplyByAsset, decode_format, encode_format};
 use crate::hash::HashSeed;
 use crate::holds::HoldTable;
 use crate::table::{AccountIndex, AccountTable};
@@ -26,6 +28,7 @@ pub struct LedgerState {
     pub queue: DeferredQueue,
     /// Equal on all shards at one block. If false, every shard's queue is empty.
     pub may_have_deferrals: bool,
+    pub cap_window: Option<CapWindow>,
     pub holds: HoldTable,
     pub table: AccountTable,
     /// The table's further accounts belong to the staged block.
@@ -60,6 +63,7 @@ impl LedgerState {
             supply: SupplyByAsset::new(),
             queue: DeferredQueue::default(),
             may_have_deferrals: false,
+            cap_window: None,
             holds: HoldTable::new(seed),
             table: AccountTable::new(seed),
             account_count: 0,
@@ -77,7 +81,11 @@ impl LedgerState {
             deferred_operations: self.queue.operations.iter_operations().collect(),
         };
         let mut output = Vec::with_capacity(self.account_count as usize * 16);
-        encode_into(&(encode_format(self.may_have_deferrals), header), &mut output);
+        let window_flag = self.cap_window.as_ref().map_or(0, |_| CAP_WINDOW_FLAG);
+        encode_into(&(encode_format(self.may_have_deferrals) | window_flag, header), &mut output);
+        if let Some(window) = &self.cap_window {
+            encode_into(window, &mut output);
+        }
         self.table.encode_accounts(0..self.account_count, &mut output);
         if self.table.has_periods(self.account_count) {
             encode_into(&self.timestamp_micros, &mut output);
@@ -94,8 +102,11 @@ impl LedgerState {
         seed: HashSeed,
         mut input: &[u8],
     ) -> Result<Self, DecodeError> {
-        let may_have_deferrals = decode_format(decode_prefix(&mut input)?)?;
+        let format_byte: u8 = decode_prefix(&mut input)?;
+        let may_have_deferrals = decode_format(format_byte & !CAP_WINDOW_FLAG)?;
         let header: Header = decode_prefix(&mut input)?;
+        let has_cap_window = format_byte & CAP_WINDOW_FLAG != 0;
+        let cap_window = has_cap_window.then(|| CapWindow::decode(&mut input)).transpose()?;
         if (header.shard, header.shard_count) != (shard, shard_count) {
             return Err(DecodeError::from_value(
                 "shard of the checkpoint",
@@ -139,6 +150,7 @@ impl LedgerState {
             supply,
             queue,
             may_have_deferrals,
+            cap_window,
             holds,
             table,
             account_count,

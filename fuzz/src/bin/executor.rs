@@ -49,6 +49,7 @@ fn create_input(ledger: &ShardLedger, shard: ShardId) -> BlockInput {
         operations,
         stored: vec![],
         skipped_indices: vec![],
+        cap_window: None,
         has_expiry_trigger: false,
         max_open_hold_count: u32::MAX,
     }

@@ -207,6 +207,7 @@ impl FaultyLedger {
             assets,
             operations,
             stored,
+            cap_window: None,
             has_expiry_trigger: false,
             max_open_hold_count: u32::MAX,
         };

@@ -79,6 +79,7 @@ impl Worker<'_> {
                 operations,
                 stored: Vec::new(),
                 skipped_indices: Vec::new(),
+                cap_window: None,
                 has_expiry_trigger: false,
                 max_open_hold_count: u32::MAX,
             };

@@ -1,5 +1,6 @@
 //! Tests of the executor through its public API, with all shards of a row in one process.
 
+mod cap_windows;
 mod contention;
 mod decoding;
 mod fixtures;

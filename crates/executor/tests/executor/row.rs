@@ -21,6 +21,7 @@ pub struct Row {
     rules_version: RulesVersion,
     pub clock: Clock,
     /// These apply to every shard in the following blocks.
+    pub cap_window: Option<u64>,
     pub has_expiry_trigger: bool,
     pub max_open_hold_count: u32,
     pub actor: ActorId,
@@ -82,6 +83,7 @@ impl Row {
             first_netting_block: BlockNumber(0),
             rules_version: RulesVersion::LATEST,
             clock: Clock::DEFAULT,
+            cap_window: None,
             has_expiry_trigger: false,
             max_open_hold_count: u32::MAX,
             actor: ActorId::NONE,
@@ -146,6 +148,7 @@ impl Row {
                 self.rules_version
             },
             timestamp_micros: self.clock.get_time(block),
+            cap_window: self.cap_window,
             assets: [ASSET, OTHER_ASSET].into(),
             operations: OperationTable::default(),
             stored: Vec::new(),

@@ -87,6 +87,7 @@ impl CutSource {
             block,
             rules_version,
             timestamp_micros,
+            cap_window: None,
             assets,
             operations,
             stored,
