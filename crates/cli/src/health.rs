@@ -28,6 +28,8 @@ pub struct ClusterHealth {
     pub shard_count: usize,
     /// How many more nodes may fail, in the worst case, before the ledger halts.
     pub tolerable_failure_count: usize,
+    /// The same for whole regions. It is `None` unless the rows have regions.
+    pub tolerable_region_failure_count: Option<usize>,
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub waiting_for: BTreeSet<String>,
@@ -69,6 +71,7 @@ pub enum ClusterState {
 pub struct NodeHealth {
     pub id: NodeId,
     pub row: u8,
+    pub region: Option<String>,
     pub address: String,
     /// `serving`, `disputed`, `corrupt`, `recovering`, `ended` or `unreachable`.
     pub state: &'static str,
@@ -126,9 +129,13 @@ impl ClusterHealth {
         let failed_links = list_failed_links(statuses());
         let voter_margin =
             count_spare_members(&newest.sequencer.voters, &voting_nodes, &failed_links);
-        let margins = (config.shards.iter())
-            .map(|shard| count_spare_members(&shard.replicas, &serving_nodes, &failed_links))
-            .chain([voter_margin]);
+        let groups = (config.shards.iter().map(|shard| (&shard.replicas, &serving_nodes)))
+            .chain([(&newest.sequencer.voters, &voting_nodes)]);
+        let margins =
+            groups.clone().map(|(members, up)| count_spare_members(members, up, &failed_links));
+        let region_margin = groups
+            .map(|(members, up)| count_spare_regions(config, members, up, &failed_links))
+            .min();
         // Nodes that only this command cannot reach still complete blocks.
         let may_serve =
             |sample: &&NodeSample| sample.1.as_ref().ok().is_none_or(|it| it.is_serving);
@@ -183,7 +190,7 @@ impl ClusterHealth {
             .filter(|_| newest.last_cut_block == BlockNumber(0))
             .unwrap_or(newest.last_cut_block);
         let nodes: Vec<_> =
-            samples.into_iter().map(|sample| NodeHealth::new(sample, block)).collect();
+            samples.into_iter().map(|sample| NodeHealth::new(config, sample, block)).collect();
         let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(MAX_NORMAL_LAG_BLOCKS);
         Self {
             state: match margin {
@@ -199,6 +206,8 @@ impl ClusterHealth {
             row_count: config.row_count,
             shard_count: config.shards.len(),
             tolerable_failure_count: margin.unwrap_or(0),
+            tolerable_region_failure_count: (!config.row_regions.0.is_empty())
+                .then(|| margin.and(region_margin).unwrap_or(0)),
             leader: newest.sequencer.leader,
             voters: newest.sequencer.voters,
             waiting_for,
@@ -232,7 +241,7 @@ impl ClusterHealth {
             "STORED",
             "DISK FREE",
         ]);
-        for NodeHealth { id, row, address, state, lag_blocks, status } in &self.nodes {
+        for NodeHealth { id, row, region, address, state, lag_blocks, status } in &self.nodes {
             let details = status.as_ref().map(|status| {
                 [
                     format!("{}/{}", status.serving_replica_count, status.replica_count),
@@ -243,6 +252,7 @@ impl ClusterHealth {
                 ]
             });
             let [replicas, lag, accounts, stored, free] = &details.unwrap_or_default();
+            let row = &region.as_ref().map_or(row.to_string(), |name| format!("{row} ({name})"));
             table.add_row([id, row, address, state, replicas, lag, accounts, stored, free]);
         }
         table
@@ -250,7 +260,11 @@ impl ClusterHealth {
 }
 
 impl NodeHealth {
-    fn new((record, status): NodeSample, newest_block: BlockNumber) -> Self {
+    fn new(
+        config: &ClusterConfig,
+        (record, status): NodeSample,
+        newest_block: BlockNumber,
+    ) -> Self {
         let status = status.ok();
         // The statuses of a large cluster can be seconds apart, and a serving node has recent cuts.
         let compute_lag = |status: &NodeStatus| {
@@ -260,6 +274,7 @@ impl NodeHealth {
         Self {
             id: record.id,
             row: record.row,
+            region: config.row_regions.find_region(record.row).map(String::from),
             address: record.address,
             state: match &status {
                 Some(status) if status.disputed_replica_count > 0 => "disputed",
@@ -289,7 +304,11 @@ impl fmt::Display for ClusterHealth {
             LedgerState::Open | LedgerState::AwaitingHead => {}
         }
         writeln!(output, "Layout      {shard_count} shards x {row_count} replicas")?;
-        writeln!(output, "Tolerates   {tolerable_failure_count} more node failure(s)")?;
+        write!(output, "Tolerates   {tolerable_failure_count} more node failure(s)")?;
+        match self.tolerable_region_failure_count {
+            Some(count) => writeln!(output, ", or {count} region failure(s)")?,
+            None => writeln!(output)?,
+        }
         let leader = self.leader.map_or("none".to_owned(), |leader| leader.to_string());
         writeln!(output, "Sequencer   leader {leader}, voters {}", join_items(&self.voters))?;
         if let Some((lineage, block)) = self.restored_lineage.zip(self.restored_block) {
@@ -375,6 +394,28 @@ fn count_spare_members(
     Some(up_count.checked_sub(members.len() / 2 + 1)?.saturating_sub(link_count))
 }
 
+/// Returns how many regions may fail, those with the most members first, while a majority remains.
+fn count_spare_regions(
+    config: &ClusterConfig,
+    members: &[NodeId],
+    up_nodes: &BTreeSet<NodeId>,
+    failed_links: &[[NodeId; 2]],
+) -> usize {
+    let find_region = |&node: &NodeId| config.row_regions.find_region(config.find_node(node)?.row);
+    let count_up_members = |region| {
+        members.iter().filter(|it| up_nodes.contains(it) && find_region(it) == Some(region)).count()
+    };
+    let mut counts =
+        Vec::from_iter(config.row_regions.list_regions().into_iter().map(count_up_members));
+    counts.sort_unstable();
+    let spare_count = count_spare_members(members, up_nodes, failed_links).unwrap_or(0);
+    let subtract_region = |spare_count: &mut usize, count: &usize| {
+        *spare_count = spare_count.checked_sub(*count)?;
+        Some(())
+    };
+    counts.iter().rev().scan(spare_count, subtract_region).count()
+}
+
 #[cfg(test)]
 mod tests {
     use mergeledger_client::PendingMoves;
@@ -418,6 +459,34 @@ mod tests {
             let samples = config.nodes.iter().map(create_sample).collect();
             let health = ClusterHealth::assess_samples(&config, samples, None);
             assert_eq!((health.state, health.tolerable_failure_count), expected, "{down_nodes:?}");
+        }
+    }
+
+    #[test]
+    fn region_tolerance_assumes_the_loss_of_the_largest_region() {
+        for (regions, down_nodes, expected) in [
+            ("aabbc", &[][..], Some(1)),
+            ("aabbc", &[5], Some(0)),
+            ("abcde", &[], Some(2)),
+            ("abcde", &[1], Some(1)),
+            ("aaabb", &[], Some(0)),
+            ("abcde", &[1, 2, 3], Some(0)),
+            ("", &[], None),
+        ] {
+            let nodes = (1..=5).map(|id| NodeRecord { row: id as u8 - 1, ..create_record(id) });
+            let mut config =
+                ClusterConfig::new(ClusterId(1), nodes.collect(), 5, ShardCount(2), Duration::ZERO);
+            config.row_regions.0 = regions.chars().map(String::from).collect();
+            let create_sample = |record: &NodeRecord| {
+                let mut status =
+                    NodeStatus { node: record.id, is_serving: true, ..Default::default() };
+                status.sequencer.voters = (1..=5).map(NodeId).collect();
+                let is_up = !down_nodes.contains(&record.id.0);
+                (record.clone(), is_up.then_some(status).ok_or(ClientError::Timeout))
+            };
+            let samples = config.nodes.iter().map(create_sample).collect();
+            let health = ClusterHealth::assess_samples(&config, samples, None);
+            assert_eq!(health.tolerable_region_failure_count, expected, "{regions} {down_nodes:?}");
         }
     }
 

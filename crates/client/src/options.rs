@@ -15,8 +15,11 @@ pub struct ClientOptions {
     /// For a lookup of IDs that only the archive holds, it counts from the last progress.
     /// A page of the feed can take longer while a slow link delivers the responses before it.
     pub timeout: Duration,
-    /// The row that serves this client while its nodes are healthy. The default is random.
+    /// The row that serves this client while its nodes are healthy. The default is a random one of
+    /// `preferred_region`. The other rows of its region are the first alternatives.
     pub preferred_row: Option<u8>,
+    /// A region without rows prefers none.
+    pub preferred_region: Option<String>,
     /// Frames that a busy client sends to each node per block interval. The default is 4 for rows
     /// of up to 8 nodes, 2 for up to 128, and 1 above that. A node with many clients allows fewer.
     /// See `journal/client-batching.md`.
@@ -47,6 +50,7 @@ impl Default for ClientOptions {
         Self {
             timeout: Self::AUTOMATIC_TIMEOUT,
             preferred_row: None,
+            preferred_region: None,
             flushes_per_block: None,
             max_pending_count: 1 << 22,
         }

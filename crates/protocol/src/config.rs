@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
 use crate::placement::order_shards;
+use crate::regions::RowRegions;
 use crate::rules::{RulesActivation, RulesVersion};
 use crate::timing::Timing;
 
@@ -31,6 +32,8 @@ pub struct ClusterConfig {
     pub block_interval: Duration,
     /// 1, 3 or 5.
     pub row_count: u8,
+    #[serde(default)]
+    pub row_regions: RowRegions,
     /// Sorted by ID.
     pub nodes: Vec<NodeRecord>,
     /// Indexed by shard.
@@ -149,6 +152,7 @@ pub enum AdminCommand {
     Seal,
     /// Lets the cluster go on without the archive's newest head.
     DeclareArchiveGone,
+    SetRowRegions(RowRegions),
 }
 
 /// The rejection of [`AdminCommand::AddNode`]. `node add` recognizes this text, so it cannot change.
@@ -190,6 +194,7 @@ impl ClusterConfig {
             version: 0,
             block_interval,
             row_count,
+            row_regions: RowRegions::default(),
             shards: shard_count.iter_shards().map(place_shard).collect(),
             nodes,
             assets: Vec::new(),

@@ -26,6 +26,7 @@ pub mod packed;
 pub mod peer;
 pub mod placement;
 pub mod positional;
+pub mod regions;
 pub mod routes;
 pub mod rules;
 pub mod status;

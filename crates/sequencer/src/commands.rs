@@ -18,6 +18,7 @@ const MAX_ASSET_SCALE: u8 = 18;
 const MAX_NAME_BYTES: usize = 255;
 /// Bounds each list of the configuration, which every node and client holds in memory.
 const MAX_LIST_LENGTH: usize = 10_000;
+const MAX_ROW_COUNT: usize = 5;
 
 /// The checks that need no state. They bound the size of a command before it enters the log.
 pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
@@ -40,6 +41,10 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         AdminCommand::AddNode(NodeRecord { address, .. }) => {
             validate_text("node address", address, MAX_NAME_BYTES)
         }
+        AdminCommand::SetRowRegions(regions) if regions.0.len() > MAX_ROW_COUNT => {
+            Err(format!("{} regions exceed the maximum of {MAX_ROW_COUNT} rows", regions.0.len()))
+        }
+        AdminCommand::SetRowRegions(regions) => regions.validate_names(),
         AdminCommand::RemoveNode(_)
         | AdminCommand::SetIndexer { address: None }
         | AdminCommand::DeclareNodeLost(_)
@@ -112,6 +117,13 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
         AdminCommand::Seal => start_sealing(state),
         AdminCommand::DeclareArchiveGone => {
             state.ownership.waive_head_check();
+            Ok(())
+        }
+        AdminCommand::SetRowRegions(regions) => {
+            regions.validate_placement(state.config.row_count)?;
+            if state.config.row_regions != *regions {
+                state.edit_config().row_regions = regions.clone();
+            }
             Ok(())
         }
         AdminCommand::AddNode(record) => add_node(state, record),

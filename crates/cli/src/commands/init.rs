@@ -18,6 +18,7 @@ const TOPOLOGY_HELP: &str = r#"Topology file:
 
   [[nodes]]                 # once per node
   host = "ledger-1.example.com"
+  region = "east"           # optional; no region of three gets a majority of the rows
   zone = "a"                # optional; each zone becomes one row
   port = 7400               # optional, as are all that follow
   http_port = 7401

@@ -20,6 +20,7 @@ mod local;
 mod node;
 mod pay;
 mod payment;
+mod row;
 mod settlement;
 mod start;
 mod statement;
@@ -60,6 +61,9 @@ pub enum Command {
     /// List, add and remove nodes
     #[command(subcommand)]
     Node(node::Arguments),
+    /// List the rows, and name their regions
+    #[command(subcommand)]
+    Row(row::Arguments),
     /// Register and list assets
     #[command(subcommand)]
     Asset(asset::Arguments),
@@ -132,6 +136,7 @@ impl Command {
             Self::Status(arguments) => status::run_command(options, arguments).await,
             Self::Trace(arguments) => trace::run_command(options, arguments).await,
             Self::Node(arguments) => node::run_command(options, arguments).await,
+            Self::Row(arguments) => row::run_command(options, arguments).await,
             Self::Asset(arguments) => asset::run_command(options, arguments).await,
             Self::Account(arguments) => account::run_command(options, arguments).await,
             Self::Pay(arguments) => pay::run_pay(options, arguments).await,

@@ -5,6 +5,7 @@
 mod bootstrap;
 mod hosts;
 mod restore;
+mod rows;
 mod topology;
 
 use std::os::unix::fs::PermissionsExt;

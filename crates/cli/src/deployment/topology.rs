@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
@@ -13,7 +13,8 @@ use mergeledger_server::DurationSetting;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
 use serde::{Deserialize, Deserializer, de::Error};
 
-use super::hosts::{assign_hosts_to_rows, ensure_one_row_per_host};
+use super::hosts::ensure_one_row_per_host;
+use super::rows::{RowAssignment, assign_rows};
 
 pub const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -50,6 +51,9 @@ pub struct NodeSpecification {
     /// Host name or IP address at which nodes and clients reach the node
     #[arg(long)]
     pub host: String,
+    /// The node's region, which selects its row
+    #[arg(long)]
+    pub region: Option<String>,
     #[arg(skip)]
     pub zone: Option<String>,
     /// Port of the binary protocol
@@ -168,8 +172,9 @@ impl Topology {
             (Duration::from_millis(5)..=MAX_BLOCK_INTERVAL).contains(&block_interval),
             "block_interval must be between 5ms and 10s, got {block_interval:?}"
         );
-        let (row_count, rows) = self.assign_rows()?;
-        let mut nodes: Vec<_> = (self.nodes.iter().zip(rows).zip(1..))
+        let RowAssignment { row_count, node_rows, row_regions } =
+            assign_rows(&self.nodes, self.row_count)?;
+        let mut nodes: Vec<_> = (self.nodes.iter().zip(node_rows).zip(1..))
             .map(|((node, row), id)| node.create_record(NodeId(id), row))
             .collect();
         nodes.iter().try_for_each(|node| ensure_one_row_per_host(node, &nodes))?;
@@ -198,6 +203,7 @@ impl Topology {
             block_interval,
         );
         config.spread_siblings();
+        config.row_regions = row_regions;
         config.max_open_holds_per_shard = self.max_open_holds_per_shard;
         let hold_count = config.get_max_open_hold_count();
         ensure!(
@@ -217,32 +223,6 @@ impl Topology {
             }
         }
         Ok(())
-    }
-
-    /// Returns the row count and each node's row. With several zones, each zone is one row.
-    fn assign_rows(&self) -> anyhow::Result<(u8, Vec<u8>)> {
-        let zones = BTreeSet::from_iter(self.nodes.iter().map(|node| node.zone.as_deref()));
-        let zone_count = zones.len();
-        let row_count = match self.row_count.map(usize::from) {
-            _ if zone_count > 1 && zones.contains(&None) => {
-                bail!("zone must be on all nodes or none")
-            }
-            Some(count) if zone_count > 1 && count != zone_count => {
-                bail!("row_count is {count}, but the nodes are in {zone_count} zones")
-            }
-            Some(count) => count,
-            None if zone_count > 1 => zone_count,
-            None => 3,
-        };
-        ensure!(matches!(row_count, 1 | 3 | 5), "expected 1, 3 or 5 rows (zones), got {row_count}");
-
-        if zone_count <= 1 {
-            return Ok((row_count as u8, assign_hosts_to_rows(&self.nodes, row_count as u8)));
-        }
-        let assign_row =
-            |node: &NodeSpecification| zones.iter().position(|zone| *zone == node.zone.as_deref());
-        let rows = self.nodes.iter().filter_map(assign_row).map(|row| row as u8);
-        Ok((row_count as u8, rows.collect()))
     }
 }
 

@@ -36,6 +36,7 @@ use mergeledger_types::{
     ShardId, StoredOperation,
 };
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use self::discovery::Discovery;
@@ -144,8 +145,12 @@ impl ClientCore {
             ClientOptions { timeout: options.resolve_timeout(config.block_interval), ..options };
         let mut random = SmallRng::seed_from_u64(seed);
         let shard_count = config.get_shard_count();
-        let preferred_row =
-            options.preferred_row.unwrap_or_else(|| random.random_range(0..config.row_count));
+        let preferred_row = (options.preferred_row)
+            .or_else(|| {
+                let rows = config.row_regions.list_rows(options.preferred_region.as_ref()?);
+                rows.choose(&mut random).copied()
+            })
+            .unwrap_or_else(|| random.random_range(0..config.row_count));
         let default_shard = ShardId(random.random_range(0..shard_count.0));
         Self {
             session: Session::new(role, shard_count, options.timeout),

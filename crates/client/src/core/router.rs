@@ -1,6 +1,7 @@
 //! The client's view of the cluster: one link per node, and the replica that serves each shard.
 //!
-//! Shards go to the preferred row. Those of a suspected node are spread over the other rows.
+//! Shards go to the preferred row. Those of a suspected node are spread over the other rows of its
+//! region, and then over all others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -126,16 +127,20 @@ impl Router {
             .min_by_key(|&other| (other <= node, other))
     }
 
-    /// Yields the preferred row's replica, then the others in an order that varies by shard.
-    /// Among many clients it varies by client instead, so that each sends frames to fewer nodes.
+    /// Yields the preferred row's replica, then those of its region, then the others, in an order that
+    /// varies by shard. Among many clients it varies by client instead, so that each sends frames to fewer nodes.
     fn iter_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
         let replicas = &self.config.get_placement(shard).replicas;
         let rotation =
             if self.has_many_callers() { self.fallback_offset } else { shard.to_index() };
-        (0..replicas.len()).map(move |rank| {
+        let rows = (0..replicas.len()).map(move |rank| {
             let offset = if rank == 0 { 0 } else { 1 + (rank + rotation) % (replicas.len() - 1) };
-            replicas[(self.preferred_row + offset) % replicas.len()]
-        })
+            (self.preferred_row + offset) % replicas.len()
+        });
+        let regions = &self.config.row_regions.0;
+        let is_near = |row: &usize| regions.get(*row) == regions.get(self.preferred_row);
+        let distant_rows = rows.clone().filter(move |row| !is_near(row));
+        rows.filter(is_near).chain(distant_rows).map(|row| replicas[row])
     }
 }
 

@@ -4,7 +4,7 @@ mod wait;
 
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{AdminCommand, Client, ClusterConfig, NodeRecord};
 use mergeledger_protocol::client::REVOCATION_LEASE;
@@ -44,7 +44,7 @@ pub struct AddArguments {
     #[command(flatten)]
     node: NodeSpecification,
     /// The row, which should match the node's zone [default: that of the host's other nodes, or
-    /// else the row with the fewest nodes]
+    /// else the region's row with the fewest nodes]
     #[arg(long)]
     row: Option<u8>,
     /// An ID that no node has ever had [default: the next one]
@@ -106,7 +106,7 @@ async fn add_node(
     arguments.node.validate_local_history(archive.as_ref())?;
     let max_id = config.nodes.last().map(|node| node.id).max(config.max_removed_node);
     let default_id = NodeId(max_id.map_or(1, |id| id.0.saturating_add(1)));
-    let record = create_record(&config, &deployment, &arguments, default_id);
+    let record = create_record(&config, &deployment, &arguments, default_id)?;
     ensure_one_row_per_host(&record, &config.nodes)?;
     let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
     ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
@@ -171,7 +171,7 @@ fn create_record(
     deployment: &Deployment,
     arguments: &AddArguments,
     default_id: NodeId,
-) -> NodeRecord {
+) -> anyhow::Result<NodeRecord> {
     let address = arguments.node.format_address();
     let admitted = config.nodes.iter().find(|node| node.address == address);
     let id = arguments.id.or(admitted.map(|node| node.id)).unwrap_or_else(|| {
@@ -186,9 +186,22 @@ fn create_record(
             |node: &&NodeRecord| node.accepts_replicas != arguments.node.sequencer_only;
         config.nodes.iter().filter(is_same_kind).filter(|node| node.row == *row).count()
     };
-    let smallest_row = (0..config.row_count).min_by_key(count_row_nodes).unwrap_or(0);
-    let default_record = arguments.node.create_record(id, smallest_row);
+    let default_record = arguments.node.create_record(id, 0);
     let host_node = admitted.or(iter_colocated_nodes(&default_record, &config.nodes).next());
-    let row = arguments.row.or(host_node.map(|node| node.row)).unwrap_or(smallest_row);
-    arguments.node.create_record(id, row)
+    let fixed_row = arguments.row.or(host_node.map(|node| node.row));
+    let (region, regions) = (arguments.node.region.as_deref(), &config.row_regions);
+    ensure!(
+        region.is_some() || fixed_row.is_some() || regions.list_regions().len() <= 1,
+        "pass --region or --row, because the rows are in the regions {}",
+        regions.list_regions().join(", ")
+    );
+    let row = (fixed_row.map_or_else(|| (0..config.row_count).collect(), |row| vec![row]))
+        .into_iter()
+        .filter(|&row| region.is_none() || regions.find_region(row) == region)
+        .min_by_key(count_row_nodes);
+    let row = row.with_context(|| {
+        let row = fixed_row.map_or("no row is".to_owned(), |row| format!("row {row} is not"));
+        format!("{row} in region {}; see `mergeledger row list`", region.unwrap_or_default())
+    })?;
+    Ok(arguments.node.create_record(id, row))
 }
