@@ -401,7 +401,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [voters-4](bug-voters-4-slow-fsyncs-collapse-admission-window.md),
 [voters-5](bug-voters-5-deleted-spare-file-exits-node.md),
 [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md),
-[wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md).
+[wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md),
+[wallet-4](bug-wallet-4-caller-states-legacy-remainder.md).
 
 ### Partly fixed
 

@@ -62,6 +62,7 @@ change any more: nodes accept no settlement until rules version 5 has been activ
 
 The client first also supplied their count. A wrong count would have outranked a later state, so the count of new settlements now starts at 0.
 A caller with the role `pay` can misstate the old remainder up to the payment's amount, but it can also make a plain transfer.
+That argument fails for scoped credentials, so [the node now reads the remainders itself](bug-wallet-4-caller-states-legacy-remainder.md).
 
 At first every restored transfer counted as old, because a restored ledger starts with the newest rules. Its refunds then took two more round trips forever.
 Restore points now carry the block at which the old settlements end.

@@ -62,6 +62,7 @@ pub struct Outputs {
     pub response_frames: Vec<(ConnectionId, ResponseFrame)>,
     pub jobs: Vec<Job>,
     pub indexer_probes: Vec<crate::IndexerProbe>,
+    pub legacy_reads: Vec<crate::LegacyRead>,
     /// The latest time for the next poll.
     pub next_deadline: MonotonicTime,
 }
@@ -222,6 +223,17 @@ impl Node {
         self.requests.control.answer_request(key, response, &mut self.context);
     }
 
+    /// The caller of the batch gets an error in `states` as its response.
+    pub fn handle_legacy_read(
+        &mut self,
+        read: crate::LegacyRead,
+        states: Result<crate::LegacyStates, Rejection>,
+    ) {
+        self.input_kind = InputKind::Other;
+        let (requests, mut roles, context) = self.split_request_roles();
+        requests.handle_legacy_read(read, states, &mut roles, context);
+    }
+
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {
         self.context.now = now;
         self.input_kind = InputKind::Other;
@@ -290,12 +302,13 @@ impl Node {
             // No vote, response or job leaves the node any more.
             let (peer_frames, next_deadline) =
                 exit.poll(self.sequencer.get_lineage(), &self.context)?;
-            let (response_frames, jobs, indexer_probes) = Default::default();
+            let (response_frames, jobs, indexer_probes, legacy_reads) = Default::default();
             return Ok(Outputs {
                 peer_frames,
                 response_frames,
                 jobs,
                 indexer_probes,
+                legacy_reads,
                 next_deadline,
             });
         }
@@ -331,6 +344,7 @@ impl Node {
             ),
             jobs,
             indexer_probes: std::mem::take(&mut self.requests.indexer_probes),
+            legacy_reads: std::mem::take(&mut self.requests.legacy_reads),
             next_deadline: self.get_next_deadline(),
         })
     }

@@ -16,7 +16,10 @@ use crate::archive::Archiver;
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
-use crate::ingest::{BatchPart, BatchValidator, Credits, LoadMeter, has_hold_or_settlement};
+use crate::ingest::{
+    BatchPart, BatchValidator, Credits, LegacyRead, LegacyStates, LoadMeter, collect_stated_states,
+    has_hold_or_settlement,
+};
 use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
@@ -46,6 +49,8 @@ pub(crate) struct RequestHandler {
     pub gate: RevocationGate,
     /// Since the last poll.
     pub indexer_probes: Vec<IndexerProbe>,
+    /// Since the last poll.
+    pub legacy_reads: Vec<LegacyRead>,
     validator: BatchValidator,
     /// Since the last poll.
     unmetered_request_counts: BTreeMap<ConnectionId, usize>,
@@ -76,6 +81,7 @@ impl RequestHandler {
             control: ControlRequests::default(),
             gate: RevocationGate::default(),
             indexer_probes: Vec::new(),
+            legacy_reads: Vec::new(),
             validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
             inline_cost_sum: 0,
@@ -313,10 +319,43 @@ impl RequestHandler {
         }
         let cost = compute_batch_cost(operations, bytes.len());
         self.credits.record_admission(address.connection, principal, cost);
-        self.unflushed_bytes += bytes.len();
-        self.has_unreported_batches = true;
-        replica.queue_batch(BatchPart::from_batch(address, bytes, operations, cost, context.now));
+        let stated_states = collect_stated_states(operations);
+        let part = BatchPart::from_batch(address, bytes, operations, cost, context.now);
+        if stated_states.is_empty() {
+            self.queue_batch(replica, part);
+        } else {
+            let (block, principal) = (replica.get_verified_block(), principal.clone());
+            self.legacy_reads.push(LegacyRead { block, stated_states, principal, shard, part });
+        }
         Ok(())
+    }
+
+    pub fn handle_legacy_read(
+        &mut self,
+        read: LegacyRead,
+        states: Result<LegacyStates, Rejection>,
+        roles: &mut Roles<'_>,
+        context: &mut Context,
+    ) {
+        let address = read.part.address;
+        let resume_batch = || {
+            authenticate_principal(&read.principal, roles.sequencer, context)?;
+            let replica = find_active_replica(roles.replicas, read.shard)?;
+            if !replica.can_accept_batches(context) {
+                return Err(Rejection::Unavailable);
+            }
+            self.queue_batch(replica, read.apply_states(states)?);
+            Ok(())
+        };
+        if let Err(rejection) = resume_batch() {
+            context.outgoing.send_rejection(address, rejection);
+        }
+    }
+
+    fn queue_batch(&mut self, replica: &mut Replica, part: BatchPart) {
+        self.unflushed_bytes += part.bytes.len();
+        self.has_unreported_batches = true;
+        replica.queue_batch(part);
     }
 }
 

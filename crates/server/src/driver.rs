@@ -1,6 +1,7 @@
 //! The event loop: hands every queued input to the node, polls it once, and dispatches its outputs.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use mergeledger_node::{ConnectionId, KEEPALIVE_INTERVAL, Node, NodeError, Outputs};
@@ -11,6 +12,7 @@ use tokio::sync::mpsc;
 use crate::clients::ClientHandle;
 use crate::indexer_prober::IndexerProber;
 use crate::input::Input;
+use crate::legacy_reader::LegacyReader;
 use crate::metrics::ServerStatus;
 use crate::peers::PeerLinks;
 use crate::workers::WorkerPool;
@@ -31,6 +33,7 @@ pub(crate) struct Driver {
     peers: PeerLinks,
     workers: WorkerPool,
     prober: IndexerProber,
+    legacy_reader: Arc<LegacyReader>,
     clients: HashMap<ConnectionId, ClientHandle>,
     next_revocation_check: MonotonicTime,
     next_keepalive_time: MonotonicTime,
@@ -45,6 +48,7 @@ impl Driver {
         peers: PeerLinks,
         workers: WorkerPool,
         prober: IndexerProber,
+        legacy_reader: Arc<LegacyReader>,
     ) -> Self {
         let clients = HashMap::new();
         Self {
@@ -53,6 +57,7 @@ impl Driver {
             peers,
             workers,
             prober,
+            legacy_reader,
             clients,
             next_revocation_check: MonotonicTime::default(),
             next_keepalive_time: MonotonicTime::default(),
@@ -116,6 +121,7 @@ impl Driver {
                 self.node.handle_job_result(now, result);
             }
             Input::ProbeResult(key, block) => self.node.handle_probe_result(key, block),
+            Input::LegacyRead(read, states) => self.node.handle_legacy_read(*read, states),
             Input::StatusRequest(reply) => {
                 reply.send(self.collect_status()).ok();
             }
@@ -141,6 +147,7 @@ impl Driver {
             self.workers.submit_job(job);
         }
         outputs.indexer_probes.into_iter().for_each(|probe| self.prober.spawn_probe(probe));
+        outputs.legacy_reads.into_iter().for_each(|read| self.legacy_reader.spawn_read(read));
         if !outputs.peer_frames.is_empty() {
             self.peers.update_known_nodes(self.node.get_known_nodes());
         }

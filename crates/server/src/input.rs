@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use mergeledger_node::{BackupSource, ConnectionId, JobResult};
+use mergeledger_node::{BackupSource, ConnectionId, JobResult, LegacyRead, LegacyStates};
 use mergeledger_protocol::backup::BackupStatus;
-use mergeledger_protocol::client::RequestFrame;
+use mergeledger_protocol::client::{Rejection, RequestFrame};
 use mergeledger_protocol::peer::PeerFrame;
 
 use mergeledger_transport::Connection;
@@ -36,6 +36,7 @@ pub(crate) enum Input {
     JobResult(JobResult),
     /// The key of an `IndexerProbe`, and the indexed block.
     ProbeResult(u64, Option<BlockNumber>),
+    LegacyRead(Box<LegacyRead>, Result<LegacyStates, Rejection>),
     StatusRequest(oneshot::Sender<ServerStatus>),
     BackupSourceRequest(oneshot::Sender<Option<BackupSource>>),
     BackupStatus(Box<BackupStatus>),

@@ -13,6 +13,7 @@ mod gateway;
 mod http;
 mod indexer_prober;
 mod input;
+mod legacy_reader;
 mod listener;
 mod memory_limit;
 mod metrics;

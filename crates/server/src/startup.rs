@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, path::Path, sync::Arc};
 
 use mergeledger_archive::{Archive, ArchiveError, ArchiveUrl};
+use mergeledger_client::Profile;
 use mergeledger_node::{HashSeed, Node, NodeLimits, NodeOptions};
 use mergeledger_protocol::MAX_FRAME_BYTES;
 use mergeledger_storage::FileDisk;
@@ -19,6 +20,7 @@ use crate::driver::Driver;
 use crate::http::{HttpApi, serve_http};
 use crate::indexer_prober::IndexerProber;
 use crate::input::{Input, InputSender, create_input_queue};
+use crate::legacy_reader::LegacyReader;
 use crate::listener::{accept_connections, bind_listener};
 use crate::memory_limit::{RESERVED_ACCOUNT_TABLE_BYTES, choose_index_memory_bytes};
 use crate::monitoring::Monitor;
@@ -33,8 +35,8 @@ use crate::{NodeFile, ServerError};
 const MIN_NETWORK_POOL_CORE_COUNT: usize = 3;
 
 /// Runs a node on the calling thread until SIGTERM, SIGINT or a fatal error. The HTTP listener
-/// serves `api` beside the monitoring routes.
-pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
+/// serves `api` beside the monitoring routes. With `profile`, the node reads from other shards.
+pub fn run_node(file: &NodeFile, api: HttpApi, profile: Profile) -> Result<(), ServerError> {
     raise_open_file_limit();
     let core_count = file.worker_count.unwrap_or_else(count_available_cores).get();
     tracing::info!(node = %file.id, data_directory = %file.data_directory.display(), core_count, "starting");
@@ -74,10 +76,11 @@ pub fn run_node(file: &NodeFile, api: HttpApi) -> Result<(), ServerError> {
     let workers = WorkerPool::start(core_count, &inputs)?;
     let bulk_connection_count = (core_count / 2).min(MAX_BULK_CONNECTION_COUNT);
     let prober = IndexerProber::new(endpoint.clone(), inputs.clone(), network.clone());
+    let legacy_reader = LegacyReader::new(profile, inputs.clone(), http_runtime.handle().clone());
     let peers = PeerLinks::new(file.id, endpoint, inputs, network.clone(), bulk_connection_count);
     // As a task, the loop runs after the readers that the same wake-up made ready.
-    let event_loop =
-        Driver::new(node, clock_origin, peers, workers, prober).run_event_loop(receiver);
+    let event_loop = Driver::new(node, clock_origin, peers, workers, prober, legacy_reader)
+        .run_event_loop(receiver);
     let result = event_runtime.block_on(event_runtime.spawn(event_loop));
     // Dropping a runtime would wait for its blocking tasks, such as a DNS lookup.
     let runtimes = [event_runtime, http_runtime].into_iter().chain(network_pool);

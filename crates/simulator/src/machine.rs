@@ -34,6 +34,7 @@ pub(crate) enum Input {
     Peer(NodeId, Vec<u8>),
     Request { connection: ConnectionId, principal: Principal, bytes: Vec<u8> },
     JobResult(JobResult),
+    LegacyRead(Box<mergeledger_node::LegacyRead>),
 }
 
 pub(crate) enum ProcessEvent {
@@ -376,7 +377,11 @@ impl Machine {
             "node {} polls in a busy loop",
             self.id
         );
-        self.schedule_poll(outputs.next_deadline - now, environment);
+        process
+            .inputs
+            .extend(outputs.legacy_reads.drain(..).map(|it| Input::LegacyRead(it.into())));
+        let deadline = if process.inputs.is_empty() { outputs.next_deadline } else { now };
+        self.schedule_poll(deadline - now, environment);
         for job in outputs.jobs.drain(..) {
             self.start_job(job, environment);
         }
@@ -466,5 +471,10 @@ fn deliver_input(node: &mut Node, now: MonotonicTime, input: Input) {
             node.handle_request_frame(now, connection, &principal, frame);
         }
         Input::JobResult(result) => node.handle_job_result(now, result),
+        // No simulated ledger has a settlement of an earlier release, and its callers state that.
+        Input::LegacyRead(read) => {
+            let states = read.stated_states.clone();
+            node.handle_legacy_read(*read, Ok(states));
+        }
     }
 }

@@ -26,7 +26,8 @@ pub struct Settlement {
     /// Not part of the request, and `None` in a caller's. In an entry, it is the state that the
     /// writer found in history. In the record of a commit, it is the state just before that commit.
     pub parent_state: Option<ParentState>,
-    /// Not part of the request. A client supplies it after `LegacyStateRequired`.
+    /// Not part of the request. After `LegacyStateRequired`, a client that has checked the old keys
+    /// sets any value. The node replaces it with the state that it reads itself.
     pub legacy: Option<Box<LegacyState>>,
 }
 
@@ -60,7 +61,7 @@ pub struct LegPortion {
 }
 
 /// What the settlements of releases 0.3.0 and 0.4.0, which are in other shards, left of a transfer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LegacyState {
     /// The payer and the remainder of each leg.
     pub legs: Vec<(AccountId, u64)>,

@@ -3,7 +3,8 @@
 use std::{convert::Infallible, ops::Range};
 
 use crate::{
-    AccountId, ActorId, AssetId, Body, BodyView, CallerData, Leg, Operation, ParentState, PaymentId,
+    AccountId, ActorId, AssetId, Body, BodyView, CallerData, Leg, Operation, ParentState,
+    PaymentId, Settlement,
 };
 
 /// Bounds the memory that one unusual batch can reserve, as a multiple of its own legs.
@@ -177,6 +178,22 @@ impl OperationTable {
     pub fn get_other_body(&self, row: &OperationRow) -> Option<&Body> {
         let RowContent::Other { body_index } = row.content else { return None };
         Some(&self.bodies[body_index as usize])
+    }
+
+    /// May include settlements whose rows were removed.
+    pub fn iter_settlements(&self) -> impl Iterator<Item = &Settlement> {
+        self.bodies.iter().filter_map(|body| match body {
+            Body::Settlement(settlement) => Some(&**settlement),
+            _ => None,
+        })
+    }
+
+    /// Like [`Self::iter_settlements`].
+    pub fn iter_settlements_mut(&mut self) -> impl Iterator<Item = &mut Settlement> {
+        self.bodies.iter_mut().filter_map(|body| match body {
+            Body::Settlement(settlement) => Some(&mut **settlement),
+            _ => None,
+        })
     }
 
     /// Replaces the `parent_state` of operation `index`, which must be a settlement.

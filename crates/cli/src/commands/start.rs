@@ -41,9 +41,9 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     }
     let preferred_row = file.genesis.find_node(file.id).map(|node| node.row);
     let options = ClientOptions { preferred_row, ..ClientOptions::default() };
-    let gateway = LazyGateway::new(create_gateway_profile(&file), options, Some(core_count));
+    let gateway = LazyGateway::new(create_client_profile(&file), options, Some(core_count));
     let api = HttpApi { router: gateway.create_router(), registry: gateway.create_registry() };
-    run_node(&file, api)?;
+    run_node(&file, api, create_client_profile(&file))?;
     Ok(ExitStatus::Success)
 }
 
@@ -80,7 +80,7 @@ fn abort_on_panic() {
 }
 
 /// The gateway is a client of its own node, with the node's certificate.
-fn create_gateway_profile(file: &NodeFile) -> Profile {
+fn create_client_profile(file: &NodeFile) -> Profile {
     let own_address = match file.listen_address {
         address if !address.ip().is_unspecified() => address,
         address => (Ipv4Addr::LOCALHOST, address.port()).into(),

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use mergeledger_types::RefusalReason::{ExceedsPayment, HoldExpired, IdConflict};
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, Expiry, Hold, Leg, NodeId, Operation, Outcome,
-    PaymentId, RefusalReason, Settlement, SettlementAction,
+    AccountId, AssetId, BlockNumber, Body, Expiry, Hold, Leg, LegacyState, NodeId, Operation,
+    Outcome, PaymentId, RefusalReason, Settlement, SettlementAction,
 };
 
 use crate::archive::delete_local_history;
@@ -175,4 +175,26 @@ fn settlements_of_earlier_releases_keep_their_keys_and_their_bound_after_new_one
             assert_eq!(ledger.run_json("account get 2")["balance"], "0");
         }
     }
+}
+
+#[test]
+fn legacy_state_of_a_caller_changes_neither_the_remainder_nor_the_payer() {
+    let fixture = extract_fixture("release-0.4.0.tar.xz");
+    let arguments = "--nodes 1 --shards 5 --block-interval 20ms";
+    let (cluster, _) = restore_cluster(&get_archive_path(&fixture), arguments);
+    let payment = cluster.run_json("payment get order");
+    let parent = payment["uuid"].as_str().unwrap().parse().unwrap();
+    let submit_refund = |key, amount, stated_payer| {
+        let action = SettlementAction::create_refund(Some(amount));
+        let legacy = Some(Box::new(LegacyState { legs: vec![(stated_payer, 30)] }));
+        let refund = Settlement { legacy, ..Settlement::new(parent, PaymentId(key), action) };
+        count_reasons(&cluster, &[refund.into_operation()])
+    };
+    cluster.import_accounts([(PAYEE.0 + 1, 100)]);
+    cluster.run_json(&format!("pay --id top-up --from 3 --to {PAYEE} --amount 100"));
+
+    assert_eq!(submit_refund(1, 30, PAYER), [(Some(ExceedsPayment), 1)].into());
+    assert_eq!(submit_refund(2, 20, AccountId(3)), [(None, 1)].into());
+    assert_eq!(cluster.run_json("account get 2")["balance"], "100");
+    assert_eq!(cluster.run_json("account get 3")["balance"], "0");
 }

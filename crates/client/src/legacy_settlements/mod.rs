@@ -1,17 +1,21 @@
 //! The settlements that clients of releases 0.3.0 and 0.4.0 stored as plain transfers.
 //!
 //! They keep their keys and bound their payments. They are in other shards than their payment, so a
-//! node answers `LegacyStateRequired`, and the client reads them. No release creates further ones.
+//! node answers `LegacyStateRequired`. The client then checks their keys, and the node reads their
+//! amounts with a client of its own. No release creates further ones.
 
 mod chain;
 mod encoding;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{Answer, BlockSelector, Query};
 use mergeledger_types::{
-    BlockNumber, Outcome, PaymentId, PaymentSettlements, Refusal, RefusalReason, Settlement,
-    StoredOperation,
+    BlockNumber, LegacyState, Outcome, PaymentId, PaymentSettlements, Refusal, RefusalReason,
+    Settlement, StoredOperation,
 };
 
 use self::chain::{History, LegacyChain};
@@ -46,6 +50,22 @@ impl Client {
         let exists = |id: Option<_>| id.filter(|_| parents.next().flatten().is_some());
         Ok(candidates.into_iter().map(exists).collect())
     }
+
+    /// Returns what the settlements of releases 0.3.0 and 0.4.0 left of each of `parents` that
+    /// exists. `block` must be after all of them.
+    pub async fn read_legacy_states(
+        &self,
+        parents: &[PaymentId],
+        block: BlockNumber,
+    ) -> Result<BTreeMap<PaymentId, LegacyState>, ClientError> {
+        let history = &ClusterHistory { client: self, block };
+        let records = history.find_operations(parents).await?;
+        let reads = records.into_iter().flatten().map(|record| async move {
+            let id = record.operation.id;
+            Ok((id, LegacyChain::read(history, id).await?.compute_state()))
+        });
+        try_join_all(reads).await.map(BTreeMap::from_iter)
+    }
 }
 
 /// Finishes `settlement`, which a node has answered with `LegacyStateRequired` in `block`.
@@ -64,7 +84,7 @@ pub(crate) async fn settle_legacy_payment(
     };
     let (outcome, stored_id) = match chain.find_key(&settlement) {
         None => {
-            settlement.legacy = Some(Box::new(chain.compute_state()));
+            settlement.legacy = Some(Box::default());
             let results = client.submit_batch([settlement.into_operation()].into_iter().collect());
             let results = results.await;
             let (result, unknown_cause) = (results.get_result(0), results.unknown_cause);

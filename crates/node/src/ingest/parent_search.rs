@@ -86,7 +86,8 @@ impl ParentSearch<'_> {
         if let Some(state) = &mut state
             && may_have_legacy_settlements(parent, self.source.legacy_end_block)
         {
-            // Required also after a commit, because only the client checks the old keys.
+            // Required also after a commit, because only the client checks the old keys. The value
+            // is the node's own: see `LegacyRead`.
             let legacy = settlement.legacy.as_ref().ok_or(RefusalReason::LegacyStateRequired)?;
             state.apply_legacy_state(legacy)?;
         }
