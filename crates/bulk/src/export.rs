@@ -3,14 +3,15 @@
 //! Fetching, encoding and writing overlap, and encoding uses several threads, but the output keeps
 //! the order of the input. A slow reader slows the export down; nothing is dropped.
 
+use std::time::{Duration, Instant};
 use std::{borrow::Cow, sync::Arc};
 
 use foldhash::HashSet;
 use futures_util::{Stream, TryStreamExt, stream};
-use mergeledger_client::{Client, ClientError, Consistency};
+use mergeledger_client::{Client, ClientError, Consistency, PaymentFeed};
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
 use mergeledger_schema::{Decimal, escape_controls, escape_formula};
-use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Lineage};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Lineage, Partition};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -31,6 +32,8 @@ const ADDED_PAYMENT_COLUMNS: &str =
     "settlement_type,settled_payment_id,released_amount,expires_at,memo";
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
+/// The least time before a chunk without rows, which only advances `last_block`.
+const EMPTY_CHUNK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Encoded rows, to be written in the order in which they are yielded.
 pub struct Chunk {
@@ -48,6 +51,7 @@ pub struct PaymentFilter {
     pub last_block: Option<BlockNumber>,
     /// Keeps the operations and legs that name any of these accounts. Empty keeps all.
     pub accounts: Vec<AccountId>,
+    pub partition: Partition,
 }
 
 pub fn encode_balance_header(format: Format) -> Vec<u8> {
@@ -88,14 +92,15 @@ pub async fn export_balances(
 pub fn export_payments(
     client: &Client,
     format: Format,
-    PaymentFilter { first_block, last_block, accounts }: PaymentFilter,
+    PaymentFilter { first_block, last_block, accounts, partition }: PaymentFilter,
     restore: Option<(Lineage, BlockNumber)>,
     is_following: bool,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
     let account_set = Arc::new(HashSet::from_iter(accounts.iter().copied()));
-    let feed = client.export_payments(first_block, last_block).with_accounts(accounts);
+    let feed = client.export_payments(first_block, last_block).with_partition(partition);
+    let feed = feed.with_accounts(accounts);
     let batches = stream::unfold(feed, move |mut feed| async move {
-        let result = feed.next_blocks().await.transpose()?;
+        let result = read_chunk_blocks(&mut feed).await.transpose()?;
         let block = feed.get_next_block();
         let is_unreadable = is_following
             && matches!(result, Err(ClientError::Timeout))
@@ -103,11 +108,26 @@ pub fn export_payments(
         let result = if is_unreadable {
             Err(BulkError::UnreadableBlock(block))
         } else {
-            result.map_err(Into::into)
+            result.map(|blocks| (blocks, block.saturating_sub(1))).map_err(Into::into)
         };
         Some((result, feed))
     });
-    encode_in_parallel(batches, move |blocks| encode_blocks(&blocks, &account_set, restore, format))
+    encode_in_parallel(batches, move |(blocks, last_block)| {
+        encode_blocks(&blocks, last_block, &account_set, restore, format)
+    })
+}
+
+/// Returns no block if the feed has only advanced over empty ones for `EMPTY_CHUNK_INTERVAL`.
+async fn read_chunk_blocks(
+    feed: &mut PaymentFeed,
+) -> Result<Option<Vec<DecidedBlock>>, ClientError> {
+    let start_time = Instant::now();
+    loop {
+        match feed.next_range().await? {
+            Some(blocks) if blocks.is_empty() && start_time.elapsed() < EMPTY_CHUNK_INTERVAL => {}
+            result => return Ok(result),
+        }
+    }
 }
 
 /// Returns whether a read of `block` times out between two successful reads of a newer block.
@@ -165,6 +185,7 @@ fn encode_in_parallel<T: Send + 'static>(
 
 fn encode_blocks(
     blocks: &[DecidedBlock],
+    last_block: BlockNumber,
     accounts: &HashSet<AccountId>,
     restore: Option<(Lineage, BlockNumber)>,
     format: Format,
@@ -197,8 +218,7 @@ fn encode_blocks(
             }
         }
     }
-    let last_block = blocks.last().map(|block| block.block);
-    Chunk { bytes: encoder.into_bytes(), record_count, last_block }
+    Chunk { bytes: encoder.into_bytes(), record_count, last_block: Some(last_block) }
 }
 
 /// Removes the legs that name none of `accounts`, and returns their count unless it is 0.

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use mergeledger_bulk::export::parse_payment_row;
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{BlockNumber, Lineage, Partition};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
@@ -25,6 +25,8 @@ pub struct FeedScope {
     pub lineage: Lineage,
     /// Empty for all accounts.
     pub accounts: BTreeSet<u64>,
+    #[serde(default)]
+    pub partition: Partition,
 }
 
 pub struct ExportCursor {
@@ -110,7 +112,7 @@ impl ExportCursor {
         let block: BlockNumber =
             lines.next().unwrap_or_default().parse().context("line 1 is not a block number")?;
         let Some(line) = lines.next() else { return Ok(FeedPosition { block, offset: None }) };
-        let FeedScope { lineage, accounts } =
+        let FeedScope { lineage, accounts, partition } =
             serde_json::from_str(line).context("line 2 is not a lineage and a filter")?;
         ensure!(
             lineage == scope.lineage,
@@ -121,6 +123,11 @@ impl ExportCursor {
             accounts == scope.accounts,
             "its --account filter is {accounts:?}, but this export's is {:?}; use one cursor per filter",
             scope.accounts
+        );
+        ensure!(
+            partition == scope.partition,
+            "it is of {partition}, but this export has {}; use one cursor per partition",
+            scope.partition
         );
         ensure!(
             from_block.saturating_sub(1) <= block,

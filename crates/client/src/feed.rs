@@ -5,7 +5,9 @@
 use std::{collections::VecDeque, ops::Range};
 
 use mergeledger_protocol::client::{Answer, BlockSelector, ExportedBlock, Query};
-use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, ShardId};
+use mergeledger_types::{
+    AccountId, BlockNumber, DecidedBlock, InvalidPartition, Partition, ShardId,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::{task::JoinSet, time::timeout};
 
@@ -49,6 +51,13 @@ struct Prefetch {
     _tasks: JoinSet<()>,
 }
 
+impl Client {
+    /// Returns one of `count` parts of the feed, which together have each operation once.
+    pub fn get_partition(&self, index: u16, count: u16) -> Result<Partition, InvalidPartition> {
+        Partition::new(index, count, self.get_cached_config().get_shard_count())
+    }
+}
+
 impl PaymentFeed {
     pub(crate) fn new(
         client: Client,
@@ -81,8 +90,16 @@ impl PaymentFeed {
         self
     }
 
+    /// Reads only the operations of `partition`. Call it once, and before [`Self::with_read_ahead`].
+    pub fn with_partition(self, partition: Partition) -> Self {
+        let shard_count = self.source.client.get_cached_config().get_shard_count();
+        assert_eq!(self.pages.len(), shard_count.to_usize(), "the feed already has a partition");
+        self.with_shards(partition.get_shards(shard_count))
+    }
+
     pub(crate) fn with_shards(mut self, shards: Range<ShardId>) -> Self {
         self.pages.retain(|page| shards.contains(&page.shard));
+        self.prefetch = None;
         self
     }
 

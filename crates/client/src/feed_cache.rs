@@ -1,4 +1,5 @@
-//! Recently read blocks of the feed, so that all page readers of one block share one fetch.
+//! Recently read blocks of the feed, so that all page readers of one block and partition
+//! share one fetch.
 //!
 //! Its memory does not depend on the number of readers.
 
@@ -8,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{BlockSelector, ExportedBlock, Query};
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, Partition, ShardId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 
@@ -21,12 +22,13 @@ const MAX_CACHED_BYTES: usize = 64 << 20;
 const MAX_CACHED_RANGE_COUNT: usize = 1024;
 /// Of local blocks, and separately of archived ones.
 const MAX_RUNNING_FETCH_COUNT: usize = 4;
-/// Over all shards. A fetch has at least one whole block.
+/// Over all shards of a partition. A fetch has at least one whole block.
 const FETCH_OPERATION_COUNT: u32 = 1 << 14;
 
 type FetchResult = Result<Arc<FeedRange>, ClientError>;
 
 pub(crate) struct FeedRange {
+    partition: Partition,
     pub block_numbers: Range<BlockNumber>,
     /// All non-empty ones, in the feed's order.
     pub blocks: Vec<(ShardId, ExportedBlock)>,
@@ -43,8 +45,8 @@ pub(crate) struct FeedCache {
 struct CacheState {
     /// The most recently used is first.
     ranges: VecDeque<Arc<FeedRange>>,
-    /// By first block.
-    fetches: BTreeMap<BlockNumber, watch::Sender<Option<FetchResult>>>,
+    /// By partition and first block.
+    fetches: BTreeMap<(Partition, BlockNumber), watch::Sender<Option<FetchResult>>>,
 }
 
 impl FeedCache {
@@ -57,14 +59,20 @@ impl FeedCache {
     }
 
     /// Waits for `block`, and returns a range that contains it. `client` owns this cache. Cancel safe.
-    pub async fn get_range(&self, client: &Client, block: BlockNumber) -> FetchResult {
+    pub async fn get_range(
+        &self,
+        client: &Client,
+        partition: Partition,
+        block: BlockNumber,
+    ) -> FetchResult {
         loop {
             let mut receiver = {
                 let mut state = self.lock_state();
-                if let Some(range) = state.find_range(block) {
+                if let Some(range) = state.find_range(partition, block) {
                     return Ok(range);
                 }
-                state.fetches.entry(block).or_insert_with(|| spawn_fetch(client, block)).subscribe()
+                let fetch = state.fetches.entry((partition, block));
+                fetch.or_insert_with(|| spawn_fetch(client, partition, block)).subscribe()
             };
             // The channel closes if the fetch was abandoned just before this reader subscribed.
             if let Ok(result) = receiver.wait_for(Option::is_some).await {
@@ -78,14 +86,18 @@ impl FeedCache {
     async fn load_range(
         &self,
         client: &Client,
+        partition: Partition,
         block: BlockNumber,
         sender: &watch::Sender<Option<FetchResult>>,
     ) -> Result<Option<Arc<FeedRange>>, ClientError> {
+        let Range { start, end } =
+            partition.get_shards(client.get_cached_config().get_shard_count());
+        let shards = || (start.0..end.0).map(ShardId);
         let acquire_local_permit = async {
             if client.get_newest_block() < Some(block) {
                 let (selector, query) =
                     (BlockSelector::AtLeast(block), Query::ReadAccounts(vec![]));
-                client.send_query(None, ShardId(0), selector, query).await?;
+                client.send_query(None, start, selector, query).await?;
             }
             acquire_permit(client, &self.fetch_permits).await
         };
@@ -93,19 +105,16 @@ impl FeedCache {
             () = sender.closed() => return Ok(None),
             permit = acquire_local_permit => permit?,
         };
-        if let Some(range) = self.lock_state().find_range(block) {
+        if let Some(range) = self.lock_state().find_range(partition, block) {
             return Ok(Some(range));
         }
-        let shard_count = client.get_cached_config().get_shard_count();
         let source = PageSource {
             client: client.clone(),
             last_block: None,
             accounts: Vec::new(),
-            operation_limit: FETCH_OPERATION_COUNT.div_ceil(shard_count.0.into()),
+            operation_limit: FETCH_OPERATION_COUNT.div_ceil((end.0 - start.0).into()),
         };
-        let fetches = Vec::from_iter(
-            shard_count.iter_shards().map(|shard| source.fetch_local_page(shard, block)),
-        );
+        let fetches = Vec::from_iter(shards().map(|shard| source.fetch_local_page(shard, block)));
         let local_pages: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
         drop(local_permit);
         let pages = match local_pages {
@@ -115,13 +124,11 @@ impl FeedCache {
                     () = sender.closed() => return Ok(None),
                     permit = acquire_permit(client, &self.archive_fetch_permits) => permit?,
                 };
-                let fetches = Vec::from_iter(
-                    shard_count.iter_shards().map(|shard| source.fetch_page(shard, block)),
-                );
+                let fetches = Vec::from_iter(shards().map(|shard| source.fetch_page(shard, block)));
                 try_join_all(fetches).await?
             }
         };
-        let range = Arc::new(create_range(block, &pages));
+        let range = Arc::new(create_range(partition, block, &pages));
         self.lock_state().insert_range(Arc::clone(&range));
         Ok(Some(range))
     }
@@ -133,14 +140,18 @@ impl FeedCache {
 
 /// A sent query cannot be withdrawn, so a task holds the permit, and not a reader that may be
 /// cancelled. The caller holds the cache's lock until it has subscribed.
-fn spawn_fetch(client: &Client, block: BlockNumber) -> watch::Sender<Option<FetchResult>> {
+fn spawn_fetch(
+    client: &Client,
+    partition: Partition,
+    block: BlockNumber,
+) -> watch::Sender<Option<FetchResult>> {
     let result_sender = watch::Sender::new(None);
     let (client, sender) = (client.clone(), result_sender.clone());
     tokio::spawn(async move {
         let cache = client.get_feed_cache();
         drop(cache.lock_state());
-        let result = cache.load_range(&client, block, &sender).await.transpose();
-        cache.lock_state().fetches.remove(&block);
+        let result = cache.load_range(&client, partition, block, &sender).await.transpose();
+        cache.lock_state().fetches.remove(&(partition, block));
         sender.send_replace(result);
     });
     result_sender
@@ -154,17 +165,19 @@ async fn acquire_permit<'a>(
     Ok(result.map_err(|_| ClientError::Timeout)?.expect("the semaphore is open"))
 }
 
-fn create_range(first_block: BlockNumber, pages: &[ShardPage]) -> FeedRange {
+fn create_range(partition: Partition, first_block: BlockNumber, pages: &[ShardPage]) -> FeedRange {
     let (blocks, end_block) = merge_pages(pages);
     let count_bytes =
         |entry: &(ShardId, ExportedBlock)| size_of_val(entry) + entry.1.get_memory_bytes();
     let byte_count = blocks.iter().map(count_bytes).sum();
-    FeedRange { block_numbers: first_block..end_block, blocks, byte_count }
+    FeedRange { partition, block_numbers: first_block..end_block, blocks, byte_count }
 }
 
 impl CacheState {
-    fn find_range(&mut self, block: BlockNumber) -> Option<Arc<FeedRange>> {
-        let index = self.ranges.iter().position(|range| range.block_numbers.contains(&block))?;
+    fn find_range(&mut self, partition: Partition, block: BlockNumber) -> Option<Arc<FeedRange>> {
+        let index = self.ranges.iter().position(|range| {
+            range.partition == partition && range.block_numbers.contains(&block)
+        })?;
         let range = self.ranges.remove(index)?;
         self.ranges.push_front(Arc::clone(&range));
         Some(range)
@@ -189,13 +202,14 @@ mod tests {
     fn least_recently_used_ranges_are_evicted_by_size() {
         let insert_range = |state: &mut CacheState, block, byte_count| {
             let block_numbers = BlockNumber(block)..BlockNumber(block + 1);
-            state.insert_range(FeedRange { block_numbers, blocks: Vec::new(), byte_count }.into());
+            let (partition, blocks) = (Partition::WHOLE, Vec::new());
+            state.insert_range(FeedRange { partition, block_numbers, blocks, byte_count }.into());
             Vec::from_iter(state.ranges.iter().map(|range| range.block_numbers.start.0))
         };
         let mut state = CacheState::default();
         insert_range(&mut state, 1, MAX_CACHED_BYTES / 2);
         assert_eq!(insert_range(&mut state, 2, MAX_CACHED_BYTES / 2), [2, 1]);
-        assert!(state.find_range(BlockNumber(1)).is_some());
+        assert!(state.find_range(Partition::WHOLE, BlockNumber(1)).is_some());
         assert_eq!(insert_range(&mut state, 3, 1), [3, 1]);
         assert_eq!(insert_range(&mut state, 4, 2 * MAX_CACHED_BYTES), [4]);
     }

@@ -2,15 +2,16 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use mergeledger_types::{BlockNumber, ShardId, StoredOperation};
+use mergeledger_types::{BlockNumber, Partition, ShardId, StoredOperation};
 use tokio::time::timeout;
 
 use crate::feed::decode_block;
 use crate::{Client, ClientError};
 
-/// A position in the feed, which is ordered by block, shard and index.
+/// A position in a partition of the feed, which is ordered by block, shard and index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FeedPosition {
+    pub partition: Partition,
     pub block: BlockNumber,
     pub shard: ShardId,
     /// Among the shard's operations of the block, whose order is equal on all replicas.
@@ -18,8 +19,14 @@ pub struct FeedPosition {
 }
 
 impl FeedPosition {
+    /// Returns the start of `block` in the whole feed.
     pub fn from_block(block: BlockNumber) -> Self {
-        Self { block: block.max(BlockNumber(1)), shard: ShardId(0), index: 0 }
+        Self::from_partition(Partition::WHOLE, block)
+    }
+
+    /// Returns the start of `block` in `partition`.
+    pub fn from_partition(partition: Partition, block: BlockNumber) -> Self {
+        Self { partition, block: block.max(BlockNumber(1)), shard: ShardId(0), index: 0 }
     }
 
     /// Returns `None` if the operations of `shard` in `block` precede this position.
@@ -84,7 +91,8 @@ impl Client {
             if current_block.is_some_and(|block| block < position.block) {
                 return Ok(());
             }
-            let range = self.get_feed_cache().get_range(self, position.block).await?;
+            let range =
+                self.get_feed_cache().get_range(self, position.partition, position.block).await?;
             for (shard, exported) in &range.blocks {
                 let Some(first_index) = position.find_first_index(exported.block, *shard) else {
                     continue;
@@ -95,7 +103,7 @@ impl Client {
                     return Ok(());
                 }
             }
-            position = FeedPosition::from_block(range.block_numbers.end);
+            position = FeedPosition::from_partition(position.partition, range.block_numbers.end);
         }
     }
 }
@@ -116,20 +124,21 @@ impl FeedPage {
     /// Cancel safe.
     async fn read_next_range(&mut self, client: &Client, limit: usize) -> Result<(), ClientError> {
         let start = self.next_position;
-        let range = client.get_feed_cache().get_range(client, start.block).await?;
+        let range = client.get_feed_cache().get_range(client, start.partition, start.block).await?;
         for &(shard, ref exported) in &range.blocks {
             let Some(first_index) = start.find_first_index(exported.block, shard) else { continue };
             let decided = decode_block(exported)?;
             for index in first_index..decided.operations.len() as u32 {
                 if self.operations.len() >= limit {
-                    self.next_position = FeedPosition { block: decided.block, shard, index };
+                    self.next_position =
+                        FeedPosition { block: decided.block, shard, index, ..start };
                     return Ok(());
                 }
                 let stored = decided.get_stored_operation(index as usize);
                 self.operations.push((stored, decided.timestamp_micros));
             }
         }
-        self.next_position = FeedPosition::from_block(range.block_numbers.end);
+        self.next_position = FeedPosition::from_partition(start.partition, range.block_numbers.end);
         Ok(())
     }
 }

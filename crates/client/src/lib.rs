@@ -56,11 +56,11 @@ pub use mergeledger_protocol::trace::{BlockTrace, RoundTrace};
 pub use mergeledger_transport::Credentials;
 pub use mergeledger_types::{
     Account, AccountId, AccountOpening, AssetId, BlockNumber, Body, DecidedBlock, Expiry, Hold,
-    HoldState, HoldStatus, InvalidOperation, Leg, LegPortion, Limits, LimitsPatch, Lineage,
-    MAX_SETTLEMENT_COUNT, NodeId, Operation, OperationTable, Outcome, ParentLeg, ParentState,
-    PaymentId, PaymentSettlements, PeriodLimits, PeriodLimitsPatch, PeriodUsage, Refusal,
-    RefusalReason, Role, Settlement, SettlementAction, ShardId, StoredOperation, SupplyChange,
-    Sweep,
+    HoldState, HoldStatus, InvalidOperation, InvalidPartition, Leg, LegPortion, Limits,
+    LimitsPatch, Lineage, MAX_SETTLEMENT_COUNT, NodeId, Operation, OperationTable, Outcome,
+    ParentLeg, ParentState, Partition, PaymentId, PaymentSettlements, PeriodLimits,
+    PeriodLimitsPatch, PeriodUsage, Refusal, RefusalReason, Role, Settlement, SettlementAction,
+    ShardId, StoredOperation, SupplyChange, Sweep,
 };
 pub use options::{ClientOptions, Consistency};
 pub use profile::Profile;

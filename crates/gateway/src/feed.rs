@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use axum::extract::{Query, State, rejection::QueryRejection};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use mergeledger_client::FeedPosition;
-use mergeledger_schema::response::PaymentResponse;
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_schema::{FieldError, response::PaymentResponse};
+use mergeledger_types::{BlockNumber, InvalidPartition, Lineage, Partition, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::content_coding::ContentCoding;
 use crate::limits::{MAX_FEED_WAIT_SECONDS, MAX_PAGE_SIZE};
 use crate::openapi::FeedProblems;
 use crate::paging::{check_range, format_cursor, parse_cursor};
@@ -31,15 +33,20 @@ pub(crate) struct FeedParameters {
     /// How many seconds to wait for an operation if there is none. The default is 0.
     #[param(maximum = 25)]
     wait: Option<u32>,
+    /// The part of the feed to read, from 0 to `partition_count` - 1. The default is the whole feed.
+    partition: Option<u16>,
+    /// The number of parts, at most the cluster's shard count. Required with `partition`.
+    #[param(minimum = 1)]
+    partition_count: Option<u16>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct FeedResponse {
     /// Ordered by block. Empty only if the consumer has reached the current block.
     operations: Vec<PaymentResponse>,
-    /// Valid on every gateway, at any later time.
+    /// Valid on every gateway, at any later time, with the same partition.
     next_cursor: String,
-    /// This page and the earlier ones hold every operation through this block, which exists.
+    /// This page and the earlier ones hold the partition's operations through this block, which exists.
     block: u64,
 }
 
@@ -55,23 +62,28 @@ pub(crate) struct FeedResponse {
 )]
 pub(crate) async fn read_feed(
     State(gateway): State<SharedGateway>,
+    headers: HeaderMap,
     query: Result<Query<FeedParameters>, QueryRejection>,
 ) -> Result<Response, Problem> {
-    let Query(FeedParameters { cursor, from_block, limit, wait }) = query?;
+    let Query(FeedParameters { cursor, from_block, limit, wait, partition, partition_count }) =
+        query?;
     let limit = check_range("limit", limit.unwrap_or(DEFAULT_LIMIT), 1..=MAX_PAGE_SIZE)?;
     let wait_seconds = check_range("wait", wait.unwrap_or(0), 0..=MAX_FEED_WAIT_SECONDS)?;
     let client = &gateway.client;
     let lineage = gateway.index.get_lineage().await?;
     let shard_count = client.get_cached_config().get_shard_count();
-    let convert_fields = |[block, shard, index]: [u64; 3]| {
-        let shard =
-            u16::try_from(shard).ok().filter(|shard| *shard < shard_count.0).map(ShardId)?;
-        Some(FeedPosition { block: BlockNumber(block), shard, index: index.try_into().ok()? })
-    };
+    let partition = parse_partition(partition, partition_count, shard_count)?;
     let (name, mut position) = match cursor {
-        Some(text) => ("the block of cursor", parse_cursor(&text, lineage, convert_fields)?),
-        None => ("from_block", FeedPosition::from_block(BlockNumber(from_block.unwrap_or(1)))),
+        Some(text) => ("the block of cursor", parse_position(&text, lineage, shard_count)?),
+        None => {
+            let block = BlockNumber(from_block.unwrap_or(1));
+            ("from_block", FeedPosition::from_partition(partition, block))
+        }
     };
+    if position.partition != partition {
+        let detail = format!("cursor is of {}; the request has {partition}", position.partition);
+        return Err(Problem::new(StatusCode::CONFLICT, "partition_mismatch", detail));
+    }
     reject_future_block(client, name, position.block).await?;
 
     if wait_seconds > 0 {
@@ -79,21 +91,71 @@ pub(crate) async fn read_feed(
         let wait_time = Duration::from_secs(wait_seconds.into());
         let page = client.read_feed_page(position, 1, wait_time).await?;
         position = page.operations.first().map_or(page.next_position, |(stored, _)| {
-            FeedPosition::from_block(stored.outcome.get_block()).max(position)
+            FeedPosition::from_partition(partition, stored.outcome.get_block()).max(position)
         });
     }
     // A wait for the archive reserves no memory either.
     client.prefetch_feed_page(position, limit as usize).await?;
     let reservation = gateway.feed_budget.reserve_page(limit).await?;
     let page = client.read_feed_page(position, limit as usize, Duration::ZERO).await?;
-    let FeedPosition { block, shard, index } = page.next_position;
+    let block = page.next_position.block;
     // The position stays at a `from_block` that does not exist yet.
     let complete_block = block.saturating_sub(1).min(client.get_newest_block().unwrap_or_default());
     let restore = client.get_config().await?.origin.map(|origin| (lineage, origin.base_block));
     let create_row = |row| PaymentResponse::from(row).with_lineage(restore);
-    Ok(reservation.create_response(FeedResponse {
+    let response = FeedResponse {
         operations: page.operations.iter().map(create_row).collect(),
-        next_cursor: format_cursor(lineage, &[block.0, shard.0.into(), index.into()]),
+        next_cursor: format_position(lineage, page.next_position),
         block: complete_block.0,
-    }))
+    };
+    Ok(reservation.create_encoded_response(response, ContentCoding::from_request(&headers)))
+}
+
+fn parse_partition(
+    index: Option<u16>,
+    count: Option<u16>,
+    shard_count: ShardCount,
+) -> Result<Partition, FieldError> {
+    match (index, count) {
+        (None, None) => Ok(Partition::WHOLE),
+        (None, Some(_)) => Err(FieldError::new("partition", "required with partition_count")),
+        (Some(_), None) => Err(FieldError::new("partition_count", "required with partition")),
+        (Some(index), Some(count)) => Partition::new(index, count, shard_count).map_err(|error| {
+            let name = match error {
+                InvalidPartition::Count { .. } => "partition_count",
+                InvalidPartition::Index { .. } => "partition",
+            };
+            FieldError::new(name, error.to_string())
+        }),
+    }
+}
+
+/// A cursor of the whole feed omits the partition.
+fn format_position(lineage: Lineage, position: FeedPosition) -> String {
+    let FeedPosition { partition, block, shard, index } = position;
+    let mut fields = vec![block.0, shard.0.into(), index.into()];
+    if partition != Partition::WHOLE {
+        fields.extend([partition.get_index(), partition.get_count()].map(u64::from));
+    }
+    format_cursor(lineage, &fields)
+}
+
+fn parse_position(
+    text: &str,
+    lineage: Lineage,
+    shard_count: ShardCount,
+) -> Result<FeedPosition, Problem> {
+    parse_cursor(text, lineage, |fields| {
+        let (&[block, shard, index], partition_fields) = fields.split_first_chunk()?;
+        let partition = match *partition_fields {
+            [] => Partition::WHOLE,
+            [index, count] => {
+                Partition::new(index.try_into().ok()?, count.try_into().ok()?, shard_count).ok()?
+            }
+            _ => return None,
+        };
+        let shard = ShardId(u16::try_from(shard).ok().filter(|&shard| shard < shard_count.0)?);
+        let (block, index) = (BlockNumber(block), index.try_into().ok()?);
+        Some(FeedPosition { partition, block, shard, index })
+    })
 }

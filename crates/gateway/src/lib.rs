@@ -10,6 +10,7 @@ mod batch;
 mod batch_body;
 mod body;
 mod body_budget;
+mod content_coding;
 mod feed;
 mod lazy_gateway;
 pub mod limits;

@@ -165,7 +165,7 @@ impl IntoResponses for SettlementListProblems {
 }
 
 const PAGING_PROBLEMS: [(u16, &str); 4] = [
-    (409, "The cursor is of another ledger"),
+    (409, "The cursor is of another ledger or partitioning"),
     (410, "The read needs blocks that are declared lost"),
     (422, "A block is far ahead of the ledger, or a balance's period has not ended"),
     (429, "Too many pages are in progress; retry"),

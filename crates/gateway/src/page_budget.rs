@@ -10,6 +10,7 @@ use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
+use crate::content_coding::ContentCoding;
 use crate::limits::{BODY_TIMEOUT, MAX_PENDING_PAGE_BYTES, PAGE_QUEUE_TIMEOUT};
 use crate::problem::Problem;
 
@@ -57,6 +58,16 @@ impl PageBudget {
 impl PageReservation {
     pub fn create_response(self, page: impl Serialize) -> Response {
         self.send_json(encode_page(page), BODY_TIMEOUT)
+    }
+
+    pub fn create_encoded_response(self, page: impl Serialize, coding: ContentCoding) -> Response {
+        let mut response = self.send_json(coding.encode_body(encode_page(page)), BODY_TIMEOUT);
+        let headers = response.headers_mut();
+        headers.insert(header::VARY, header::ACCEPT_ENCODING.into());
+        if let Some(value) = coding.get_header_value() {
+            headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(value));
+        }
+        response
     }
 
     fn send_json(self, json: Box<[u8]>, send_timeout: Duration) -> Response {

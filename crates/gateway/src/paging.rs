@@ -12,17 +12,17 @@ pub(crate) fn format_cursor(lineage: Lineage, position: &[u64]) -> String {
     position.iter().fold(lineage.to_string(), |text, field| format!("{text}.{field}"))
 }
 
-/// `convert_fields` returns `None` if a field is out of range.
-pub(crate) fn parse_cursor<const FIELD_COUNT: usize, T>(
+/// `convert_fields` returns `None` if a field is missing or out of range.
+pub(crate) fn parse_cursor<T>(
     text: &str,
     expected_lineage: Lineage,
-    convert_fields: impl FnOnce([u64; FIELD_COUNT]) -> Option<T>,
+    convert_fields: impl FnOnce(&[u64]) -> Option<T>,
 ) -> Result<T, Problem> {
     let parse_text = || {
         let mut parts = text.split('.');
         let lineage = Lineage(u64::from_str_radix(parts.next()?, 16).ok()?);
         let fields: Vec<u64> = parts.map(|part| part.parse().ok()).collect::<Option<_>>()?;
-        Some((lineage, convert_fields(fields.try_into().ok()?)?))
+        Some((lineage, convert_fields(&fields)?))
     };
     let Some((lineage, position)) = parse_text() else {
         let message = format!("{} is not a next_cursor of this route", quote_text(text));

@@ -33,7 +33,8 @@ pub(crate) struct PageParameters {
 
 impl PageParameters {
     fn to_request(&self, lineage: Lineage) -> Result<PageRequest, Problem> {
-        let convert_fields = |[block, index]: [u64; 2]| {
+        let convert_fields = |fields: &[u64]| {
+            let [block, index] = fields.try_into().ok()?;
             Some(RowPosition { block: BlockNumber(block), index: index.try_into().ok()? })
         };
         let cursor = self.cursor.as_ref().map(|text| parse_cursor(text, lineage, convert_fields));

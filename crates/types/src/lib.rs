@@ -12,6 +12,7 @@ mod lineage;
 mod operation;
 mod outcome;
 mod parent_state;
+mod partition;
 mod period;
 mod posting;
 mod record;
@@ -37,6 +38,7 @@ pub use operation::{
 };
 pub use outcome::{Outcome, Refusal, RefusalReason};
 pub use parent_state::{HoldState, HoldStatus, MAX_SETTLEMENT_COUNT, ParentLeg, ParentState};
+pub use partition::{InvalidPartition, Partition};
 pub use period::{
     MAX_UTC_OFFSET_SECONDS, PERIOD_CAP_COUNT, PeriodLimits, PeriodLimitsPatch, PeriodUsage,
 };

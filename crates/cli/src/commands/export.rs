@@ -64,6 +64,12 @@ struct PaymentArguments {
     /// Only the operations and legs that name this account; may be repeated
     #[arg(long = "account", value_name = "ACCOUNT", value_parser = parse_account_id)]
     accounts: Vec<AccountId>,
+    /// Only this part of the feed, from 0 to --partition-count minus 1
+    #[arg(long, value_name = "INDEX", requires = "partition_count")]
+    partition: Option<u16>,
+    /// The number of parts, at most the cluster's shard count
+    #[arg(long, value_name = "COUNT", requires = "partition")]
+    partition_count: Option<u16>,
     /// Record the last completely printed block in FILE, and resume after it if FILE exists;
     /// stdout must be a file
     #[arg(long, value_name = "FILE")]
@@ -121,7 +127,9 @@ async fn print_payments(
     cursor: Option<&ExportCursor>,
 ) -> anyhow::Result<()> {
     cursor.into_iter().try_for_each(ExportCursor::remove_partial_line)?;
-    let PaymentArguments { from_block, to_block, follow, accounts, .. } = arguments;
+    let PaymentArguments {
+        from_block, to_block, follow, accounts, partition, partition_count, ..
+    } = arguments;
     ensure!(to_block.is_none_or(|block| from_block <= block), "--to-block is before --from-block");
     let connect_client = async || {
         let client = options.connect_client().await?;
@@ -137,7 +145,12 @@ async fn print_payments(
             result => break result?,
         }
     };
-    let scope = FeedScope { lineage, accounts: accounts.iter().map(|account| account.0).collect() };
+    let partition = client.get_partition(partition.unwrap_or(0), partition_count.unwrap_or(1))?;
+    let scope = FeedScope {
+        lineage,
+        accounts: accounts.iter().map(|account| account.0).collect(),
+        partition,
+    };
     let cursor = cursor.map(|cursor| (cursor, &scope));
     ensure!(
         follow || to_block.is_none_or(|block| block <= current_block),
@@ -146,7 +159,7 @@ async fn print_payments(
     let last_block = to_block.or((!follow).then_some(current_block));
     let header = encode_payment_header(format, &accounts);
     let first_block = start_output(&header, cursor, from_block, current_block)?;
-    let filter = PaymentFilter { first_block, last_block, accounts };
+    let filter = PaymentFilter { first_block, last_block, accounts, partition };
     let restore = origin.map(|origin| (lineage, origin.base_block));
     let chunks = export_payments(&client, format, filter, restore, follow);
     let chunks = chunks.filter_map(async |result| {

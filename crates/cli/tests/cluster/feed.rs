@@ -1,10 +1,13 @@
 //! `GET /v1/feed`, and the timestamps of lookups.
 
-use std::{io::Read, thread};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fs, io::Read, thread, time::Instant};
 
+use mergeledger_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::TestCluster;
+use crate::harness::{RecordedLoad, TIMEOUT, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
 use crate::resources::read_peak_resident_kib;
 
@@ -84,6 +87,28 @@ fn invalid_feed_parameters_are_rejected() {
         ("wait=26", 400, "invalid_request"),
         ("cursor=12", 400, "invalid_request"),
         (&format!("cursor={lineage}.1.6.0"), 400, "invalid_request"),
+        ("partition=0", 400, "invalid_request"),
+        ("partition_count=2", 400, "invalid_request"),
+        ("partition=2&partition_count=2", 400, "invalid_request"),
+        ("partition=0&partition_count=0", 400, "invalid_request"),
+        ("partition=0&partition_count=7", 400, "invalid_request"),
+        (&format!("cursor={lineage}.1.0.0.2.2"), 400, "invalid_request"),
+        (&format!("cursor={lineage}.1.0.0.0.2"), 409, "partition_mismatch"),
+        (
+            &format!("cursor={lineage}.1.0.0&partition=0&partition_count=2"),
+            409,
+            "partition_mismatch",
+        ),
+        (
+            &format!("cursor={lineage}.1.0.0.0.2&partition=1&partition_count=2"),
+            409,
+            "partition_mismatch",
+        ),
+        (
+            &format!("cursor={lineage}.1.0.0.0.2&partition=0&partition_count=3"),
+            409,
+            "partition_mismatch",
+        ),
         ("cursor=0.1.0.0", 409, "lineage_mismatch"),
         (&format!("cursor={lineage}.{}.1.0", u64::MAX), 422, "block_in_future"),
         ("from_block=99999999", 422, "block_in_future"),
@@ -113,4 +138,111 @@ fn concurrent_readers_take_bounded_memory() {
     }
     let added_kib = read_peak_resident_kib(&pid) - initial_kib;
     assert!(added_kib < 256 << 10, "the readers added {added_kib} KiB");
+}
+
+/// Follows one of four partitions through `last_block`. Each request goes to the next node.
+fn follow_partition(cluster: &TestCluster, partition: usize, last_block: &AtomicU64) -> Vec<Value> {
+    let gateways = [0, 1, 2].map(|node_index| HttpClient::new(cluster, node_index));
+    let (mut operations, mut cursor, mut block) = (Vec::new(), String::new(), 0);
+    let deadline = Instant::now() + 2 * TIMEOUT;
+    for http in gateways.iter().cycle() {
+        assert!(Instant::now() < deadline, "partition {partition} stays at block {block}");
+        let route = format!(
+            "GET /v1/feed?partition={partition}&partition_count=4&limit=333&wait=1{cursor}"
+        );
+        let Some(reply) = http.try_send_request(&route, None, "").ok().filter(|it| it.status < 500)
+        else {
+            continue;
+        };
+        let page = reply.expect_status(200);
+        let rows = page["operations"].as_array().unwrap();
+        assert!(
+            rows.iter().all(|row| row["block"].as_u64().unwrap() > block),
+            "{block} was incomplete"
+        );
+        operations.extend_from_slice(rows);
+        cursor = format!("&cursor={}", page["next_cursor"].as_str().unwrap());
+        block = page["block"].as_u64().unwrap();
+        if block >= last_block.load(Ordering::Relaxed) {
+            break;
+        }
+    }
+    operations
+}
+
+#[test]
+fn partitions_have_each_operation_once_through_a_crash() {
+    let cluster = TestCluster::start("--shards 10");
+    let last_block = AtomicU64::new(u64::MAX);
+    let partitions = thread::scope(|scope| {
+        let (cluster, last_block) = (&cluster, &last_block);
+        let readers = [0, 1, 2, 3]
+            .map(|index| scope.spawn(move || follow_partition(cluster, index, last_block)));
+        let load = RecordedLoad::start(cluster, "peak", 4);
+        cluster.kill_node(NodeId(2));
+        load.wait_for_exit();
+        // The readers end only if `block` advances while their partitions are idle.
+        let page = HttpClient::new(cluster, 0).get_path("/v1/accounts?ids=1").expect_status(200);
+        last_block.store(page["block"].as_u64().unwrap() + 5, Ordering::Relaxed);
+        readers.map(|reader| reader.join().unwrap())
+    });
+    for (index, operations) in partitions.iter().enumerate() {
+        let arguments = format!("export payments --partition {index} --partition-count 4");
+        assert!(operations.len() > 100 && *operations == cluster.run_json_lines(&arguments, 0));
+    }
+    // Partitions are consecutive ranges of shards, so a stable sort restores the feed's order.
+    let mut operations = partitions.concat();
+    operations.sort_by_key(|operation| operation["block"].as_u64());
+    assert!(operations == cluster.run_json_lines("export payments", 0));
+}
+
+#[test]
+fn export_cursor_advances_in_an_idle_partition_and_rejects_another() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6");
+    let create_command = |arguments: &str| {
+        let path = cluster.get_directory().join("feed.csv");
+        let mut command =
+            cluster.create_command(&format!("export payments --cursor cursor {arguments}"));
+        command.stdout(fs::File::options().create(true).append(true).open(path).unwrap());
+        command
+    };
+    let read_block = || {
+        let text = fs::read_to_string(cluster.get_directory().join("cursor")).unwrap_or_default();
+        text.lines().next().map_or(0, |line| line.parse::<u64>().unwrap())
+    };
+    let mut export = create_command("--follow --partition 1 --partition-count 3").spawn().unwrap();
+    wait_until("the cursor passes empty blocks", || read_block() > 0);
+    kill_process(Pid::from_child(&export), Signal::TERM).unwrap();
+    assert!(export.wait().unwrap().success());
+    for (arguments, expected) in [
+        ("", "it is of partition 1 of 3, but this export has partition 0 of 1"),
+        ("--partition 1 --partition-count 2", "this export has partition 1 of 2"),
+        ("--partition 1 --partition-count 7", "outside the range 1 to 6"),
+        ("--partition 1", "--partition-count"),
+    ] {
+        let output = create_command(arguments).output().unwrap();
+        assert!(!output.status.success() && get_stderr(&output).contains(expected), "{output:?}");
+    }
+    assert!(create_command("--partition 1 --partition-count 3").status().unwrap().success());
+}
+
+#[test]
+fn page_is_compressed_on_request() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6");
+    cluster.import_accounts((0..10_000).map(|id| (id, 100)));
+    let (http, path) = (HttpClient::new(&cluster, 0), "/v1/feed?limit=9000");
+    let request = format!(
+        "GET {path} HTTP/1.0\r\nAuthorization: Bearer {}\r\nAccept-Encoding: br, gzip\r\n\r\n",
+        http.token
+    );
+    let mut response = Vec::new();
+    http.send_bytes(&request).read_to_end(&mut response).unwrap();
+    let header_length = response.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
+    let (headers, body) = response.split_at(header_length);
+    assert!(str::from_utf8(headers).unwrap().contains("content-encoding: gzip\r\n"));
+    let json = std::io::read_to_string(flate2::read::GzDecoder::new(body)).unwrap();
+    assert!(body.len() < json.len() / 4, "{} of {} bytes", body.len(), json.len());
+    assert!(
+        serde_json::from_str::<Value>(&json).unwrap() == http.get_path(path).expect_status(200)
+    );
 }
