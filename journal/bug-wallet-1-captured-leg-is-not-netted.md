@@ -1,6 +1,6 @@
 # wallet-1: A capture that also credits its payer is refused at the ceiling
 
-Status: open
+Status: fixed
 
 **Found by** a tester of 0.5.0, which is a model.
 
@@ -11,8 +11,9 @@ was refused as `ceiling_exceeded`, although the balance would have been 905. A t
 
 **Why netting at the requester is not enough** (from the code, not run). The owner computes the used headroom from gross amounts, without the `HeldChange`.
 The extra credit would make the unused allowance negative, so `check_divided_accounts` would fail on every row, instead of one capture being refused.
-A fix must give the owner the offset part of the captured amount with the demand, for the ceiling only, and take it back with a release. That changes the demand format, division and sweeps.
 
-**Workaround.** Capture without that leg, and pay it as a transfer afterwards.
+**Fix.** The requester nets the captured leg against the payer's credit, and sends the netted part as a demand of the kind `Offset`. It is reserved, renewed and released like
+any other, so no message has a new field. The owner subtracts it from the usage of the ceiling, and from nothing else.
+Counting it as a gross debit was the alternative. The cap per block, the period caps and the independent check of the new balance would each have needed a correction.
 
-**Test.** `test_captured_leg_offsets_a_credit_of_its_payer_at_the_ceiling` is an expected failure.
+**Tests.** `test_captured_leg_offsets_a_credit_of_its_payer_at_the_ceiling` and `captured_leg_offsets_only_its_own_credits_of_the_payer`.

@@ -109,7 +109,6 @@ def test_http2_stream_that_is_reset_before_its_body_refunds_nothing():
     check_promise(get_remainder() == 99, f"expected the remainder 99, got {get_remainder()}")
 
 
-@pytest.mark.known_bug("wallet-1")
 @pytest.mark.resources(seconds=10)
 def test_captured_leg_offsets_a_credit_of_its_payer_at_the_ceiling():
     cluster = start_funded_cluster(ceiling="1000")

@@ -40,11 +40,15 @@ pub enum DemandKind {
     Capture,
     /// Like `Capture`, but it only releases held funds, so no freeze refuses it.
     Void,
+    /// The part of a `Capture` that the same payment credits to the payer again. It draws on no limit
+    /// and is in no gross amount. It only takes that credit out of the usage of the ceiling.
+    Offset,
 }
 
 impl DemandKind {
     /// Indexed by the encoding.
-    pub const ALL: [Self; 5] = [Self::Payment, Self::Refund, Self::Hold, Self::Capture, Self::Void];
+    pub const ALL: [Self; 6] =
+        [Self::Payment, Self::Refund, Self::Hold, Self::Capture, Self::Void, Self::Offset];
 
     #[inline(always)]
     pub fn counts_for_periods(self) -> bool {
@@ -59,7 +63,11 @@ impl DemandKind {
     /// Returns what a delta with the net and gross `amounts` takes from each [`Limit`].
     #[inline(always)]
     pub fn compute_limit_amounts(self, [net, gross]: [u128; 2]) -> [u128; Limit::COUNT] {
-        if self.counts_for_periods() { [net, gross, gross, 1] } else { [net, gross, 0, 0] }
+        match self {
+            Self::Payment | Self::Hold => [net, gross, gross, 1],
+            Self::Refund | Self::Capture | Self::Void => [net, gross, 0, 0],
+            Self::Offset => [0; Limit::COUNT],
+        }
     }
 }
 

@@ -428,10 +428,18 @@ impl<'a> ReceivedDemands<'a> {
         self.ranks.iter().map(Vec::len).sum()
     }
 
+    /// Returns the sum of the gross amounts of the demand's deltas.
+    #[inline(always)]
+    pub fn get_total(&self, ReceivedDemand { amounts, .. }: &ReceivedDemand) -> u128 {
+        let get_wide_total = |index: usize| self.wide_amounts[index][Limit::Cap as usize].total;
+        amounts.get_wide_index().map_or(amounts.total.into(), get_wide_total)
+    }
+
     #[inline(always)]
     pub fn get_limit_demand(&self, demand: &ReceivedDemand, limit: Limit) -> LimitDemand {
         let DemandAmounts { total, smallest } = demand.amounts;
         match (limit, demand.amounts.get_wide_index()) {
+            _ if demand.kind == DemandKind::Offset => LimitDemand::default(),
             (Limit::PeriodCap | Limit::PeriodCount, _) if !demand.kind.counts_for_periods() => {
                 LimitDemand::default()
             }

@@ -212,7 +212,7 @@ impl<'a> Division<'a> {
             (used_amounts.extension.subtract_deltas(
                 demand.kind,
                 demand.side,
-                amount,
+                self.received.get_total(demand),
                 demand.count,
             ))
             .ok_or(DecodeError::Malformed("a renewal exceeds its reservation"))?;

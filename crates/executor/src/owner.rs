@@ -282,7 +282,8 @@ impl Owner {
             {
                 let side = target.get_side();
                 let used_amount = usage.get_amount(side, &self.large_amounts);
-                let used_amount = (used_amount.checked_sub(amount)).ok_or_else(|| {
+                let gross_amount = if target.get_kind() == DemandKind::Offset { 0 } else { amount };
+                let used_amount = (used_amount.checked_sub(gross_amount)).ok_or_else(|| {
                     DecodeError::from_value("released amount", amount, 0..=used_amount)
                 })?;
                 if let Some(extension) =
@@ -494,7 +495,7 @@ fn extend_usage(
     }
     let extension = extensions.get_or_insert_extension(usage_index);
     if let Some(amount) = extension.find_amount_mut(kind, side) {
-        *amount += received.get_limit_demand(demand, Limit::Cap).total;
+        *amount += received.get_total(demand);
     }
     let Some(max_count) = max_count.filter(|_| kind.counts_for_periods()) else { return allowance };
     let used_count = extension.counts[side as usize].get_or_insert(0);

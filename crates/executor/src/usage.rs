@@ -34,6 +34,8 @@ pub struct UsageExtension {
     pub swept_amounts: [u64; 2],
     /// The part of the gross debits that new holds took.
     pub placed_amount: u128,
+    /// The sum of the deltas of [`DemandKind::Offset`].
+    pub offset_amount: u128,
     /// The deltas that count for periods, on each side that has a count limit.
     pub counts: [Option<u64>; 2],
     pub held_change: HeldChange,
@@ -86,6 +88,7 @@ impl UsageExtension {
         match kind {
             DemandKind::Refund => Some(&mut self.exempt_amounts[side as usize]),
             DemandKind::Hold => Some(&mut self.placed_amount),
+            DemandKind::Offset => Some(&mut self.offset_amount),
             DemandKind::Payment | DemandKind::Capture | DemandKind::Void => None,
         }
     }
@@ -119,14 +122,15 @@ impl UsageExtension {
 
 impl UsedAmounts {
     /// Returns what the block has taken from each limit of `side`. That of the headroom is net, and
-    /// omits the settlements of holds, so the next block is the first that can use what they free.
+    /// omits the settlements of holds, so the next block is the first in which another payment can use what they free.
     #[inline(always)]
     pub fn compute_limit_amounts(&self, side: Side) -> [i128; Limit::COUNT] {
         let Self { gross: [debits, credits], ref extension } = *self;
         let net = match side {
             Side::Debit => debits.cast_signed() - credits.cast_signed(),
             Side::Credit => {
-                (credits + extension.placed_amount).cast_signed() - debits.cast_signed()
+                (credits + extension.placed_amount).cast_signed()
+                    - (debits + extension.offset_amount).cast_signed()
             }
         };
         let gross = self.gross[side as usize].cast_signed();

@@ -47,7 +47,9 @@ impl PlannedDeltas {
         match (parent.hold.is_some(), matches!(action, SettlementAction::Capture { .. })) {
             (true, true) => {
                 self.add_debit(payment, source, DemandKind::Capture, 1);
+                let first_netted_link = self.links.len();
                 self.add_netted_deltas(payment, DemandKind::Payment, deltas.skip(1));
+                self.offset_credit(payment, legs[0], first_netted_link);
             }
             (true, false) => _ = self.add_debit(payment, source, DemandKind::Void, 1),
             (false, true) => self.add_netted_deltas(payment, DemandKind::Payment, deltas),
@@ -58,6 +60,31 @@ impl PlannedDeltas {
 
     pub fn combine_demands(self, options: ExecutionOptions) -> (CombinedDemands, Messages) {
         combine_links((self.keys, self.links, self.wide_links), options)
+    }
+
+    /// Nets the `captured` leg against the credit of its payer, if a link from `first_link` on is one.
+    fn offset_credit(&mut self, payment: Payment, captured: Leg, first_link: usize) {
+        let key = Key { account: captured.from, side: Side::Credit, asset: captured.asset };
+        let Some(index) = (first_link..self.keys.len()).find(|&it| self.keys[it].to_key() == key)
+        else {
+            return;
+        };
+        let amount = &mut self.links[index].amount;
+        if *amount < WIDE_LINK_FLAG {
+            self.wide_links.push([(*amount).into(); 2]);
+            *amount = WIDE_LINK_FLAG + self.wide_links.len() as u64 - 1;
+        }
+        let [net_amount, _] = &mut self.wide_links[(*amount - WIDE_LINK_FLAG) as usize];
+        let offset_amount = (*net_amount).min(captured.amount.into());
+        *net_amount -= offset_amount;
+        if offset_amount > 0 {
+            self.add_debit(
+                payment,
+                (key.account, key.asset),
+                DemandKind::Offset,
+                offset_amount as u64,
+            );
+        }
     }
 
     fn add_debit(

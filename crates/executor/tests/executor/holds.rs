@@ -274,3 +274,34 @@ fn block_without_holds_or_settlements_has_no_settlement_round() {
     assert_eq!(row.execute_bodies([build_payment(0, 1, 1)]).outboxes.len(), 3);
     assert_eq!(row.execute_block(&[build_capture(1, 1, None)]).outboxes.len(), 4);
 }
+
+#[test]
+fn captured_leg_offsets_only_its_own_credits_of_the_payer() {
+    let mut row = create_row(build_hold(600, 60));
+    row.commit_bodies([
+        build_update(0, |patch| patch.ceiling = Some(2010)),
+        build_update(1, |patch| patch.floor = Some(-1000)),
+        build_update(2, |patch| patch.credits_frozen = Some(true)),
+    ]);
+    let build_cashback = |key, to, amount| {
+        let leg = Leg { from: AccountId(1), to: AccountId(0), amount, asset: ASSET };
+        let portion = LegPortion { leg_index: None, amount: Some(100) };
+        let (to, extra_legs) = (Some(AccountId(to)), [leg].into_iter().collect());
+        build_settlement(
+            key,
+            SettlementAction::Capture { portion, to, release_remainder: false, extra_legs },
+        )
+    };
+    let credit = Leg { from: AccountId(1), to: AccountId(0), amount: 11, asset: ASSET };
+    let operations = [
+        build_cashback(1, 1, 111),
+        build_cashback(2, 2, 50),
+        build_cashback(3, 1, 100),
+        build_cashback(4, 1, 110),
+        row.assign_id(credit.into(), u16::MAX),
+    ];
+    let (commit, refusal) = (Some(CommittedAmount(100)), build_refusal(CeilingExceeded, Some(0)));
+    let expected = [refusal, build_refusal(AccountFrozen, Some(2)), commit, commit, refusal];
+    assert_eq!(row.execute_block(&operations).results, expected);
+    assert_eq!(get_funds(&row, 0), (2010, 400));
+}
