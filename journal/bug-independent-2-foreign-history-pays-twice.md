@@ -60,7 +60,7 @@ The comparison still trusted foreign runs, filters or earlier segments beside th
 - The checkpoint holds a copy of the list, which replaces a list that is missing, corrupt or foreign. Of the later files, only the segment with the compared block is kept, and its runs are rebuilt.
   So one bad sector costs the files since the last checkpoint, and not the whole history.
 - With neither, only files of disk formats 1 and 2 are kept.
-- A sibling's blocks cannot hide foreign ones behind a gap. Those that fill a gap must match the unusable checkpoint's hash, and a snapshot compares the segments after the last gap.
+- A sibling's blocks cannot hide foreign ones behind a gap. A repair first compares the block that the unusable checkpoint has a hash of, and a snapshot compares the segments after the last gap.
 
 | Option, compared by reasoning | Problem |
 | --- | --- |
@@ -73,4 +73,3 @@ The comparison still trusted foreign runs, filters or earlier segments beside th
 **Tests.** `foreign_files_are_not_used_without_the_replicas_list` has 81 combinations of list faults, file kinds, block ranges and checkpoints. Three other tests there have the catalog and the gaps.
 
 **What no release can check.** Files of releases up to 0.4.0 record no origin, so the first start after the upgrade can only compare their last segment.
-A node that is given a foreign checkpoint with its list and only its first segments, repairs a part of the gap, and then copies from a sibling whose checkpoint precedes the compared block, compares only the repaired blocks. That order has no test.

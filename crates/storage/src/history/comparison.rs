@@ -115,12 +115,12 @@ impl ShardStore {
         assert!(!differs.unwrap_or(false), "{error}");
     }
 
-    /// Fails if a sibling's `blocks`, which continue history through `last_block`, contradict the
-    /// checkpoint that a gap made unusable. The segments before the gap are then foreign too.
+    /// Fails if `blocks`, which are a sibling's non-empty ones of `range`, contradict the checkpoint
+    /// that a gap made unusable. The segments before the gap are then foreign too.
     pub(super) fn check_unusable_checkpoint(
         &self,
         blocks: &[MemoryBlock],
-        last_block: BlockNumber,
+        range: BlockRange,
     ) -> Result<(), StorageError> {
         let checkpoint = self.lock_state().unusable_checkpoint;
         let Some(UnusableCheckpoint { segment_block, fingerprint: Some(expected), .. }) =
@@ -128,7 +128,6 @@ impl ShardStore {
         else {
             return Ok(());
         };
-        let range = BlockRange { first: self.get_last_block() + 1, last: last_block };
         let compared_range =
             range.intersect_range(BlockRange { first: expected.block, last: segment_block });
         let actual = blocks.iter().rfind(|block| compared_range.contains_block(block.get_block()));

@@ -31,6 +31,8 @@ pub(super) struct RepairState {
     partial_segments: VecDeque<PartialSegment>,
     /// The last block of the newest request.
     requested_block: BlockNumber,
+    /// Whether a sibling has the block by which the unusable checkpoint identifies its history.
+    is_checkpoint_compared: bool,
 }
 
 /// The replacement of a corrupt segment, as far as it is known.
@@ -92,7 +94,7 @@ impl ShardStore {
             if let Some(sequence) = self.read_intact_blocks(range, u64::MAX)? {
                 self.extend_history(sequence)?;
             }
-            return Ok(self.find_gap().map(|gap| self.create_request(&mut repair, gap)));
+            return Ok(self.create_gap_request(&mut repair));
         };
         let mut partial_segments = repair.partial_segments.iter();
         if let Some(partial) = partial_segments.find(|partial| partial.original.blocks == range) {
@@ -110,9 +112,17 @@ impl ShardStore {
             return Ok(None);
         };
         let (mut repair, first_block) = (self.lock_repair(), sequence.range.first);
-        if self.find_gap().is_some_and(|gap| sequence.range.contains_block(gap.first)) {
-            let gap = self.extend_history(sequence)?.then(|| self.find_gap()).flatten();
-            return Ok(gap.map(|gap| self.create_request(&mut repair, gap)));
+        if let Some(block) = self.find_uncompared_block(&repair) {
+            if sequence.range.contains_block(block) {
+                let range = BlockRange { first: block, ..sequence.range };
+                let Some(blocks) = sequence.load_blocks(block) else { return Ok(None) };
+                self.check_unusable_checkpoint(&blocks, range)?;
+                repair.is_checkpoint_compared = true;
+                return Ok(self.create_gap_request(&mut repair));
+            }
+        } else if self.find_gap().is_some_and(|gap| sequence.range.contains_block(gap.first)) {
+            let is_extended = self.extend_history(sequence)?;
+            return Ok(is_extended.then(|| self.create_gap_request(&mut repair)).flatten());
         }
         let partial_segments = &mut repair.partial_segments;
         if let Some(index) =
@@ -148,6 +158,20 @@ impl ShardStore {
         let state = self.lock_state();
         let (first, last) = (state.view.last_block + 1, find_gap_end(self.get_files(), &state)?);
         (first <= last).then_some(BlockRange { first, last })
+    }
+
+    /// Returns the block to compare before the gap may be filled. A partly filled gap would
+    /// otherwise hide foreign segments before it from the comparison of a snapshot.
+    fn find_uncompared_block(&self, repair: &RepairState) -> Option<BlockNumber> {
+        let gap = self.find_gap().filter(|_| !repair.is_checkpoint_compared)?;
+        let block = self.lock_state().unusable_checkpoint?.fingerprint?.block;
+        (gap.first < block && block <= gap.last).then_some(block)
+    }
+
+    fn create_gap_request(&self, repair: &mut RepairState) -> Option<Vec<u8>> {
+        let gap = self.find_gap()?;
+        let first = self.find_uncompared_block(repair).unwrap_or(gap.first);
+        Some(self.create_request(repair, BlockRange { first, ..gap }))
     }
 
     /// Appends the next blocks that are intact in the original file, and replaces that file if

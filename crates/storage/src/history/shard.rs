@@ -329,10 +329,9 @@ impl ShardStore {
     /// or does not continue history.
     pub(super) fn extend_history(&self, sequence: BlockSequence) -> Result<bool, StorageError> {
         let BlockRange { first, last } = sequence.range;
-        let Some(blocks) = sequence.load_blocks(self.get_last_block() + 1) else {
-            return Ok(false);
-        };
-        self.check_unusable_checkpoint(&blocks, last)?;
+        let next_block = self.get_last_block() + 1;
+        let Some(blocks) = sequence.load_blocks(next_block) else { return Ok(false) };
+        self.check_unusable_checkpoint(&blocks, BlockRange { first: next_block, last })?;
         // This comes first so that memory stays bounded while the disk is full.
         self.complete_flushes(first.saturating_sub(1))?;
         self.lock_state().extend_history(blocks, last);

@@ -150,10 +150,11 @@ fn sibling_does_not_fill_the_gap_before_a_foreign_checkpoint() {
     let mut replica = Replica::create_at_block(&generate_chain(4), LAST_BLOCK, TINY_OPTIONS);
     replica.list_files(".segment")[3..].iter().for_each(|it| replica.disk.remove_file(it).unwrap());
     replica.restart().unwrap();
+    let last_block = replica.history.get_last_block();
     let result = replica.repair_from(&sibling);
     assert!(matches!(result, Err(StorageError::ForeignHistory { .. })), "{result:?}");
     // A snapshot would otherwise compare only the sibling's blocks, and replace the checkpoint.
-    assert_eq!(replica.history.find_restored_checkpoint_block(), None);
+    assert_eq!(replica.history.get_last_block(), last_block);
 }
 
 #[test]
