@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from harness.checks import check_promise, require_condition
+from harness.checks import check_promise, format_result, require_condition, wait_until
+from harness.deployment import Deployment
 from harness.fault_scenarios import (
     FaultRun,
     Layout,
@@ -32,6 +33,26 @@ def test_loss_of_the_leaders_region_loses_no_payment() -> None:
     outage = report["timeline"][fault_second + 2 : fault_second + 12]
     check_promise(any(entry["committed"] for entry in outage), "no commit during the outage")
     check_promise(report["state"] == "healthy", f"the final state is {report['state']}")
+
+
+def test_regions_of_a_running_ledger_place_added_nodes() -> None:
+    cluster = Deployment([{}] * 3, shard_count=6)
+    cluster.bootstrap_empty_ledger()
+    check_promise(cluster.get_status()["tolerable_region_failure_count"] is None, "no regions")
+    rows = cluster.run_json_command("row", "set-regions", "east", "west", "north")["rows"]
+    check_promise([row["region"] for row in rows] == ["east", "west", "north"], f"{rows}")
+    wait_until(lambda: cluster.get_status()["tolerable_region_failure_count"] == 1, 30, "status")
+    add_node = ["node", "add", "--host=127.0.0.1", "--port=9000", "--http-port=9001"]
+    for arguments, expected in [
+        (["row", "set-regions", "east", "west"], "a region for each of 3 rows"),
+        (add_node, "pass --region or --row"),
+        ([*add_node, "--region=south"], "no row is in region south"),
+        ([*add_node, "--region=west", "--row=0"], "row 0 is not in region west"),
+    ]:
+        result = cluster.run_command(*arguments, check=False)
+        check_promise(result.returncode == 1 and expected in result.stderr, format_result(result))
+    row = cluster.run_json_command(*add_node, "--region=north")["row"]
+    check_promise(row == 2, f"the node joined row {row}")
 
 
 def list_bounds_with_late_second(late_second: int, late_count: int) -> list[str]:

@@ -71,7 +71,8 @@ pub async fn connect_client(
     timeout: Duration,
     row: u8,
 ) -> Result<Client, ClientError> {
-    let options = ClientOptions { timeout, preferred_row: Some(row), ..ClientOptions::default() };
+    let preferred_row = profile.region.is_none().then_some(row);
+    let options = ClientOptions { timeout, preferred_row, ..ClientOptions::default() };
     let client = Client::connect(profile, options).await?;
     // A client connects to a node on first use, which would put the TLS handshakes into the step.
     client.get_node_statuses().await;

@@ -178,6 +178,7 @@ fn start_node() -> Profile {
     let principal = Principal::Client { name: "benchmark".into(), role: Role::Pay };
     Profile {
         lineage: None,
+        region: None,
         seed_addresses: vec![address],
         credentials: authority.issue_credentials(&principal).unwrap(),
     }

@@ -18,7 +18,7 @@ pub struct ClientOptions {
     /// The row that serves this client while its nodes are healthy. The default is a random one of
     /// `preferred_region`. The other rows of its region are the first alternatives.
     pub preferred_row: Option<u8>,
-    /// A region without rows prefers none.
+    /// The default is the profile's `region`. A region without rows prefers none.
     pub preferred_region: Option<String>,
     /// Frames that a busy client sends to each node per block interval. The default is 4 for rows
     /// of up to 8 nodes, 2 for up to 128, and 1 above that. A node with many clients allows fewer.

@@ -17,6 +17,9 @@ pub struct Profile {
     /// The only ledger that the client accepts. Without it, that is the first one that answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lineage: Option<Lineage>,
+    /// Where the caller runs. The default of [`crate::ClientOptions::preferred_region`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     pub credentials: Credentials,
 }
 

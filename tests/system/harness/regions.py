@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import struct
 import subprocess
 from collections.abc import Iterable, Sequence
@@ -60,7 +61,8 @@ class RegionalCluster(Deployment):
         ]
         self.host_regions = [*self.node_regions.values(), *REGIONS]
         nodes = [
-            {"host": format_address(node), "zone": f"z{row}"} for node, row in enumerate(rows, 1)
+            {"host": format_address(node), "region": f"r{row_regions[row]}", "zone": f"z{row}"}
+            for node, row in enumerate(rows, 1)
         ]
         super().__init__(nodes, "deployment", row_count=len(row_regions), **settings)
         hosts = [create_host(host) for host in range(1, len(self.host_regions) + 1)]
@@ -84,7 +86,10 @@ class RegionalCluster(Deployment):
         return [ROUND_TRIPS_MILLIS[region][other] * 1000 // 2 for other in self.host_regions]
 
     def select_caller_region(self, region: int) -> None:
-        """Commands that start later run in `region`."""
+        """Commands that start later run in `region`, and prefer its rows."""
+        profile = self.get_profile()
+        settings = re.sub(r"(?m)^region = .*\n", "", profile.read_text())
+        profile.write_text(f'region = "r{region}"\n{settings}')
         self.client_prefix = self.caller_prefixes[region]
 
     def set_partition(self, hosts: Iterable[int], partition: int) -> None:

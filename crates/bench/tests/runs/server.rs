@@ -38,6 +38,7 @@ pub async fn start_server(bug: Option<Bug>) -> Profile {
     let admin = Principal::Client { name: "bench".into(), role: Role::Admin };
     Profile {
         lineage: None,
+        region: None,
         seed_addresses: vec![address],
         credentials: authority.issue_credentials(&admin).unwrap(),
     }

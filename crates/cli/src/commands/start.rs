@@ -87,6 +87,7 @@ fn create_client_profile(file: &NodeFile) -> Profile {
     };
     Profile {
         lineage: None,
+        region: None,
         seed_addresses: vec![own_address.to_string()],
         credentials: file.credentials.clone(),
     }

@@ -207,6 +207,7 @@ pub fn create_profile(
     let principal = Principal::Client { name: name.to_owned(), role };
     Ok(Profile {
         lineage: None,
+        region: None,
         seed_addresses: seeds.map(|node| node.address.clone()).collect(),
         credentials: authority.issue_credentials_for_hosts(&principal, https_hosts)?,
     })

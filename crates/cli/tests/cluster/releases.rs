@@ -41,7 +41,7 @@ fn start_nodes(cluster: &TestCluster) -> Vec<BackgroundProcess> {
     let credentials =
         issue_credentials(Principal::Client { name: "admin".to_owned(), role: Role::Admin });
     let seed_addresses = genesis.nodes.iter().map(|node| node.address.clone()).collect();
-    let profile = Profile { lineage: None, seed_addresses, credentials };
+    let profile = Profile { lineage: None, region: None, seed_addresses, credentials };
     cluster.write_file("admin.toml", toml::to_string(&profile).unwrap());
     let start_node = |id: NodeId| {
         let name = format!("node-{id}.toml");

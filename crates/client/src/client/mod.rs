@@ -69,6 +69,8 @@ impl Client {
             Principal::Node(_) => Role::Admin,
             Principal::Client { role, .. } => role,
         };
+        let preferred_region = options.preferred_region.or_else(|| profile.region.clone());
+        let options = ClientOptions { preferred_region, ..options };
         let max_pending_count = options.max_pending_count;
         let SeedAnswer { config, status } =
             query_seeds(&endpoint, profile, options.timeout).await?;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use mergeledger_client::{Consistency, Rejection, SubmitResult};
+use mergeledger_client::core::ClientCore;
+use mergeledger_client::{ClientOptions, Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::{Query, Request};
 use mergeledger_protocol::flow::LagState;
-use mergeledger_types::{BlockNumber, NodeId, PaymentId};
+use mergeledger_types::{BlockNumber, NodeId, PaymentId, Role};
 
 use crate::fake_cluster::Fault;
 use crate::fake_ledger::{DEFERRED_AMOUNT, create_transfer};
@@ -494,6 +495,24 @@ fn two_failed_rows_leave_the_third() {
     harness.link_faults.extend([(NodeId(1), LinkFault::Paused), (NodeId(2), LinkFault::Paused)]);
     harness.run_load(4000, PAYMENTS_PER_CALL);
     assert!(harness.get_max_latency_millis(0) < 2000);
+}
+
+#[test]
+fn caller_leaves_its_region_only_after_all_of_its_rows() {
+    let mut harness = Harness::new(5);
+    harness.cluster.config.row_regions.0 = ["a", "b", "c", "b", "a"].map(String::from).into();
+    let options = ClientOptions { preferred_region: Some("b".into()), ..Default::default() };
+    harness.core = ClientCore::new(harness.cluster.config.clone().into(), Role::Admin, options, 1);
+    let mut remaining_nodes = BTreeSet::from([2, 4]);
+    while !remaining_nodes.is_empty() {
+        harness.run_load(2000, PAYMENTS_PER_CALL);
+        let receivers = list_batch_receivers(&harness, harness.now_millis - 500);
+        assert!(receivers.len() == 1 && receivers.is_subset(&remaining_nodes), "{receivers:?}");
+        remaining_nodes = &remaining_nodes - &receivers;
+        harness.link_faults.extend(receivers.iter().map(|&id| (NodeId(id), LinkFault::Paused)));
+    }
+    harness.run_load(2000, PAYMENTS_PER_CALL);
+    assert_eq!(list_batch_receivers(&harness, harness.now_millis - 500), [1, 3, 5].into());
 }
 
 #[test]

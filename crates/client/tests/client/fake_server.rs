@@ -95,7 +95,7 @@ impl FakeServer {
             .authority
             .issue_credentials(&Principal::Client { name: "test".into(), role })
             .unwrap();
-        Profile { lineage: None, seed_addresses, credentials }
+        Profile { lineage: None, region: None, seed_addresses, credentials }
     }
 
     pub async fn connect_client(&self) -> Client {
