@@ -1,5 +1,7 @@
 //! The events of a history. Each is self-contained, so histories merge by concatenation.
 
+use std::{num::NonZeroU64, time::Duration};
+
 use mergeledger_types::{
     Account, AccountId, BlockNumber, Operation, Outcome, ParentState, PaymentId, ShardCount,
     StoredOperation,
@@ -44,6 +46,9 @@ pub enum HistoryEvent {
     /// The time of a block, as in the feed. A period may have ended wherever these allow it, so without
     /// any, a daily or monthly cap is only checked within each block.
     BlockTime { block: BlockNumber, timestamp_micros: u64 },
+    /// From `first_block` on, a per-block cap bounds all blocks with one value of
+    /// floor(block time / `window_micros`) together. With `None`, and before every such event, it bounds each block.
+    CapWindows { first_block: BlockNumber, window_micros: Option<NonZeroU64> },
     /// The cluster had no fault in these blocks. So it released each hold within `max_delay_micros` of
     /// its expiry, or of `first_block` if that is later. Elsewhere, an expiry may be arbitrarily late.
     ExpiryBound { first_block: BlockNumber, last_block: BlockNumber, max_delay_micros: u64 },
@@ -66,6 +71,17 @@ pub enum SubmissionResult {
 }
 
 impl HistoryEvent {
+    /// Creates the event for a change of `min_block_interval` that governs from `first_block` on.
+    pub fn create_cap_windows(
+        first_block: BlockNumber,
+        min_block_interval: Duration,
+        block_interval: Duration,
+    ) -> Self {
+        let window_micros = NonZeroU64::new(block_interval.as_micros() as u64)
+            .filter(|_| min_block_interval < block_interval);
+        Self::CapWindows { first_block, window_micros }
+    }
+
     /// Creates the events of a completed scan whose accounts are all in memory.
     pub fn create_scan_events(
         min_block: BlockNumber,

@@ -12,6 +12,7 @@
 //! violation: the accounts that it names are excluded from the replay, and counted in the report.
 
 mod account;
+mod cap_windows;
 mod deltas;
 mod event;
 mod families;
@@ -36,6 +37,7 @@ pub use event::{HistoryEvent, SubmissionResult};
 pub use file::{HISTORY_VERSION, HistoryError, HistoryWriter, read_history_file};
 pub use report::{CheckReport, Violation, ViolationKind};
 
+use cap_windows::CapWindows;
 use open_holds::OpenHoldCounts;
 use outcomes::OutcomeLog;
 use parents::Parent;
@@ -67,6 +69,7 @@ struct Checker {
     /// Each rules version with its first block.
     activations: Vec<(u16, BlockNumber)>,
     times: BlockTimes,
+    cap_windows: CapWindows,
     /// The first and last block of each, and the maximum delay in microseconds.
     expiry_bounds: Vec<([BlockNumber; 2], u64)>,
     open_holds: Option<OpenHoldCounts>,
@@ -75,7 +78,7 @@ struct Checker {
 
 impl Checker {
     fn add_event(&mut self, event: HistoryEvent) {
-        let Self { outcomes, reads, activations, times, expiry_bounds, open_holds, report } = self;
+        let Self { outcomes, reads, activations, times, cap_windows, expiry_bounds, open_holds, report } = self;
         report.event_count += 1;
         match event {
             HistoryEvent::Submission { operation, result } => {
@@ -104,6 +107,9 @@ impl Checker {
             HistoryEvent::BlockTime { block, timestamp_micros } => {
                 times.insert_time(block, timestamp_micros)
             }
+            HistoryEvent::CapWindows { first_block, window_micros } => {
+                cap_windows.insert_activation(first_block, window_micros)
+            }
             HistoryEvent::ExpiryBound { first_block, last_block, max_delay_micros } => {
                 expiry_bounds.push(([first_block, last_block], max_delay_micros))
             }
@@ -120,6 +126,7 @@ impl Checker {
             mut reads,
             activations,
             times,
+            cap_windows,
             expiry_bounds,
             open_holds,
             mut report,
@@ -132,6 +139,7 @@ impl Checker {
             resolution.unchecked_accounts,
             resolution.parents,
             times,
+            cap_windows,
         );
         report.unchecked_account_count = ledger.unchecked_accounts.len() as u64;
         ledger.parents.open_holds = open_holds.filter(|_| ledger.unchecked_accounts.is_empty());

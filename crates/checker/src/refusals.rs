@@ -174,8 +174,8 @@ fn check_delta(
     let opposite = changes.get_used_amounts(delta.account, delta.side.get_opposite());
     let freed_amount =
         freed_amount + changes.get_held_amounts(delta.account).get_freed_amount(delta.side);
-    let evaluate_conditions = |limits, margin_amount, amount| {
-        let Allowance { is_frozen, balance_margin, cap } =
+    let evaluate_conditions = |limits, cap, margin_amount, amount| {
+        let Allowance { is_frozen, balance_margin, .. } =
             state.compute_allowance(limits, delta.side);
         [state.asset != delta.asset, is_frozen, margin_amount > balance_margin, amount > cap]
     };
@@ -188,9 +188,10 @@ fn check_delta(
         Some(false) => delta.amount,
         Some(true) | None => delta.net_amount - opposite.net - freed_amount,
     };
+    let cap = ledger.cap_windows.compute_remainder((delta.account, delta.side), state);
     let possible =
-        evaluate_conditions(&state.strictest, max_margin_amount, used.gross + delta.amount);
-    let certain = evaluate_conditions(&state.loosest, min_margin_amount, delta.amount);
+        evaluate_conditions(&state.strictest, cap.min, max_margin_amount, used.gross + delta.amount);
+    let certain = evaluate_conditions(&state.loosest, cap.max, min_margin_amount, delta.amount);
     let reasons = match delta.side {
         Side::Debit => [AssetMismatch, AccountFrozen, InsufficientFunds, DebitCapExceeded],
         Side::Credit => [AssetMismatch, AccountFrozen, CeilingExceeded, CreditCapExceeded],

@@ -10,6 +10,7 @@ use mergeledger_types::{
 use crate::CheckReport;
 use crate::ViolationKind::LimitBroken;
 use crate::account::AccountState;
+use crate::cap_windows::CapWindows;
 use crate::deltas::{Delta, Deltas, HeldAmounts, Side};
 use crate::funding::check_funding;
 use crate::periods::{BlockTime, BlockTimes, Unit, UsageState};
@@ -26,6 +27,7 @@ pub struct Ledger {
     pub assets: HashSet<AssetId>,
     pub parents: Parents,
     pub times: BlockTimes,
+    pub cap_windows: CapWindows,
 }
 
 /// What the commits of the current block have done so far.
@@ -85,9 +87,11 @@ impl Ledger {
         unchecked_accounts: HashSet<AccountId>,
         parents: Parents,
         times: BlockTimes,
+        mut cap_windows: CapWindows,
     ) -> Self {
         let time = times.find_time(opening_block);
-        let mut ledger = Self { unchecked_accounts, parents, times, ..Self::default() };
+        cap_windows.begin_history(time);
+        let mut ledger = Self { unchecked_accounts, parents, times, cap_windows, ..Self::default() };
         for account in opening_accounts {
             // The history lacks the holds.
             if account.held > 0 {
@@ -118,6 +122,7 @@ impl Ledger {
     ) {
         report.block_count += 1;
         let time = self.times.find_time(block);
+        self.cap_windows.begin_block(time);
         let mut changes = BlockChanges { block, time, has_netting, ..BlockChanges::default() };
         let commits =
             outcomes.clone().filter(|outcome| outcome.1.is_none()).map(|outcome| outcome.0);
@@ -148,6 +153,7 @@ impl Ledger {
         for ((account, side), amount) in check_sweeps(self, &changes, sweeps.collect(), report) {
             if let Some(state) = self.accounts.get_mut(&account) {
                 state.balance += if side == Side::Credit { amount } else { -amount };
+                self.cap_windows.add_usage((account, side), state, amount);
             }
         }
         self.visit_releases(&changes, UsageState::finish_release);
@@ -197,6 +203,7 @@ impl Ledger {
         for ((account, side), used) in changes.used_amounts {
             let Some(state) = self.accounts.get_mut(&account) else { continue };
             state.balance += if side == Side::Credit { used.gross } else { -used.gross };
+            self.cap_windows.add_usage((account, side), state, used.gross);
             if let Some(usage) = state.advance_usage(changes.time) {
                 usage.add_usage(side, used.period_amount, used.period_count);
             }
@@ -263,7 +270,7 @@ impl Ledger {
             |unit| state.compute_period_remainder(delta.side, unit, changes.time).max;
         state.asset == delta.asset
             && !allowance.is_frozen
-            && total.gross <= allowance.cap
+            && total.gross <= self.cap_windows.compute_remainder((delta.account, delta.side), state).max
             && total.period_amount <= get_remainder(Unit::Amount)
             && total.period_count <= get_remainder(Unit::Count)
             && (changes.has_netting != Some(false) || total.gross <= allowance.balance_margin)

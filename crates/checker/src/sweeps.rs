@@ -85,16 +85,17 @@ fn compute_remainders(
         Side::Debit => state.balance - state.held + margin_change - i128::from(sweep.keep),
         Side::Credit => i128::MAX,
     };
-    let compute_remainder = |limits, unused_amount: i128| {
-        let Allowance { is_frozen, balance_margin, cap } = state.compute_allowance(limits, side);
+    let compute_remainder = |limits, cap: i128, unused_amount: i128| {
+        let Allowance { is_frozen, balance_margin, .. } = state.compute_allowance(limits, side);
         let margin = (balance_margin + margin_change).min(keep_margin) - unused_amount;
         let allowance = margin.min(cap - changes.get_used_amounts(account, side).gross);
         (state.asset == sweep.asset && !is_frozen).then(|| allowance - swept[&(account, side)])
     };
     // A sweep may leave what the captures and releases of its block have freed.
     let freed_amount = changes.get_held_amounts(account).get_freed_amount(side);
+    let cap = ledger.cap_windows.compute_remainder((account, side), state);
     Some(Remainders {
-        loosest: compute_remainder(&state.loosest, 0),
-        strictest: compute_remainder(&state.strictest, freed_amount),
+        loosest: compute_remainder(&state.loosest, cap.max, 0),
+        strictest: compute_remainder(&state.strictest, cap.min, freed_amount),
     })
 }
