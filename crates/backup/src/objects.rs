@@ -59,6 +59,7 @@ pub struct RestorePoint {
     pub legacy_end_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
+    /// Estimates the times of blocks near `last_cut_block`. With early cuts, it is their mean.
     pub block_interval: Duration,
     /// The newest block that was cut when the point was written.
     pub last_cut_block: BlockNumber,

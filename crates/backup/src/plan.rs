@@ -9,6 +9,7 @@ use mergeledger_protocol::archive::{
     ArchivePosition, ArchiveState, CheckpointId, InheritedHistory, ShardArchive, ShardBlocks,
 };
 use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
+use mergeledger_protocol::early_cuts::{SHORTEST_BLOCK_INTERVAL, count_intervals};
 use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, ClusterId, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
@@ -223,10 +224,7 @@ fn create_archive_state(point: &RestorePoint, forks: &[ArchivePosition]) -> Arch
 fn compute_base_block(point: &RestorePoint, now: Duration) -> BlockNumber {
     let duration =
         now.saturating_sub(Duration::from_micros(point.get_cut_time_micros())) + CLOCK_MARGIN;
-    let block_count = convert_to_block_count(point, duration);
+    // The ledger may have permitted early cuts after `point` was written.
+    let block_count = count_intervals(duration, SHORTEST_BLOCK_INTERVAL);
     BlockNumber((point.last_cut_block.0 + block_count).next_multiple_of(BASE_BLOCK_MULTIPLE))
-}
-
-fn convert_to_block_count(point: &RestorePoint, duration: Duration) -> u64 {
-    duration.as_micros().div_ceil(point.block_interval.as_micros().max(1)) as u64
 }

@@ -166,6 +166,9 @@ impl Uploader {
         let positions = shards.map(|shard| archive.get_position(shard)).collect();
         let last_cut = (last_cut.block, last_cut.timestamp_micros);
         let mut point = RestorePoint::new((*lineage, *lineage), config, positions, last_cut);
+        let lag_block_count = point.last_cut_block.0.saturating_sub(block.0).max(1);
+        point.block_interval = (source.early_blocks.estimate_duration(config, lag_block_count))
+            .div_f64(lag_block_count as f64);
         // Block time never decreases, so it stands still after clocks that were ahead are corrected.
         let has_advanced = self.previous_cut_micros.is_some_and(|it| it < point.last_cut_micros);
         let clock_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;

@@ -67,12 +67,13 @@ impl CapWindows {
 
     /// Returns what the earlier blocks of the window have left of the per-block cap.
     pub fn compute_remainder(&self, key: (AccountId, Side), state: &AccountState) -> Bounds<i128> {
-        let subtract_usage = |limits, amounts: &HashMap<_, i128>, is_unknown| {
-            match state.compute_allowance(limits, key.1).cap {
-                i128::MAX => i128::MAX,
-                _ if is_unknown => 0,
-                cap => (cap - amounts.get(&key).unwrap_or(&0)).max(0),
-            }
+        let subtract_usage = |limits, amounts: &HashMap<_, i128>, is_unknown| match state
+            .compute_allowance(limits, key.1)
+            .cap
+        {
+            i128::MAX => i128::MAX,
+            _ if is_unknown => 0,
+            cap => (cap - amounts.get(&key).unwrap_or(&0)).max(0),
         };
         Bounds {
             min: subtract_usage(&state.strictest, &self.max_amounts, self.has_unknown_usage),

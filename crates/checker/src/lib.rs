@@ -78,7 +78,16 @@ struct Checker {
 
 impl Checker {
     fn add_event(&mut self, event: HistoryEvent) {
-        let Self { outcomes, reads, activations, times, cap_windows, expiry_bounds, open_holds, report } = self;
+        let Self {
+            outcomes,
+            reads,
+            activations,
+            times,
+            cap_windows,
+            expiry_bounds,
+            open_holds,
+            report,
+        } = self;
         report.event_count += 1;
         match event {
             HistoryEvent::Submission { operation, result } => {

@@ -189,8 +189,12 @@ fn check_delta(
         Some(true) | None => delta.net_amount - opposite.net - freed_amount,
     };
     let cap = ledger.cap_windows.compute_remainder((delta.account, delta.side), state);
-    let possible =
-        evaluate_conditions(&state.strictest, cap.min, max_margin_amount, used.gross + delta.amount);
+    let possible = evaluate_conditions(
+        &state.strictest,
+        cap.min,
+        max_margin_amount,
+        used.gross + delta.amount,
+    );
     let certain = evaluate_conditions(&state.loosest, cap.max, min_margin_amount, delta.amount);
     let reasons = match delta.side {
         Side::Debit => [AssetMismatch, AccountFrozen, InsufficientFunds, DebitCapExceeded],

@@ -91,7 +91,8 @@ impl Ledger {
     ) -> Self {
         let time = times.find_time(opening_block);
         cap_windows.begin_history(time);
-        let mut ledger = Self { unchecked_accounts, parents, times, cap_windows, ..Self::default() };
+        let mut ledger =
+            Self { unchecked_accounts, parents, times, cap_windows, ..Self::default() };
         for account in opening_accounts {
             // The history lacks the holds.
             if account.held > 0 {
@@ -270,7 +271,8 @@ impl Ledger {
             |unit| state.compute_period_remainder(delta.side, unit, changes.time).max;
         state.asset == delta.asset
             && !allowance.is_frozen
-            && total.gross <= self.cap_windows.compute_remainder((delta.account, delta.side), state).max
+            && total.gross
+                <= self.cap_windows.compute_remainder((delta.account, delta.side), state).max
             && total.period_amount <= get_remainder(Unit::Amount)
             && total.period_count <= get_remainder(Unit::Count)
             && (changes.has_netting != Some(false) || total.gross <= allowance.balance_margin)

@@ -77,7 +77,7 @@ impl Context {
 
     /// Returns how many blocks behind the watermark a replica still executes.
     pub fn get_execution_slack(&self) -> u64 {
-        self.feed.config.convert_to_block_count(self.limits.max_execution_lag)
+        self.feed.count_blocks(self.limits.max_execution_lag)
     }
 
     /// Returns whether a replica at `block` is too far behind to log new entries and effects, which it
@@ -101,6 +101,6 @@ impl Context {
 
     /// Returns how many blocks ahead of a replica its entries and messages stay in memory.
     pub fn get_buffer_window(&self) -> u64 {
-        2 * self.feed.config.convert_to_block_count(Duration::from_millis(1600)).max(8)
+        2 * self.feed.count_blocks(Duration::from_millis(1600)).max(8)
     }
 }

@@ -77,7 +77,7 @@ pub(crate) fn send_due_report(
         let [active_credentials, limited_credentials] = requests.credits.summarize_credentials();
         let load = LoadReport {
             lag: replicas.get_progress(context).lag,
-            last_block: requests.load_meter.get_last_load(),
+            last_block: requests.load_meter.get_reported_load(),
             processing_time: requests.load_meter.find_processing_time(),
             demand: requests.credits.sum_demands(),
             active_credentials,

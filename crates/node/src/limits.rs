@@ -85,10 +85,6 @@ pub struct NodeLimits {
 }
 
 impl NodeLimits {
-    pub(crate) fn count_pin_blocks(&self, block_interval: Duration) -> u64 {
-        self.max_pin_block_count.max(self.max_pin_duration.div_duration_f64(block_interval) as u64)
-    }
-
     pub(crate) fn compute_index_memory_bytes(&self, account_table_bytes: u64) -> u64 {
         /// Without its fences in memory, the index needs several reads per ID.
         const MIN_MEMORY_DIVISOR: u64 = 8;

@@ -449,7 +449,7 @@ impl Node {
 
     fn get_next_deadline(&self) -> MonotonicTime {
         self.next_tick
-            .min(self.schedule.get_next_flush_time())
+            .min(self.schedule.get_next_flush_time(self.requests.has_unreported_batches))
             .min(self.sequencer.get_next_deadline())
     }
 
@@ -513,7 +513,13 @@ impl Node {
         {
             let latency = self.context.feed.get_min_block_age(block, now);
             self.requests.credits.record_block_latency(now, latency);
-            meter.record_finished_block(now, block, latency);
+            meter.record_finished_block(
+                now,
+                block,
+                latency,
+                self.context.feed.find_cap_window(block),
+            );
+            self.schedule.handle_finished_block(block);
             self.trace.record_finish(now, meter.get_last_load());
         }
     }
@@ -587,7 +593,7 @@ impl Node {
             !context.feed.is_registered() || update.config.version != context.feed.config.version;
         if update.last_block > context.feed.last_block {
             tracing::trace!(block = %update.last_block, watermark = %update.watermark, "received a cut");
-            self.schedule.handle_cut(context.now, self.sequencer.get_report_delay());
+            self.schedule.handle_cuts(context.now, update, self.sequencer.get_report_delay());
         }
         update.cuts.iter().for_each(|cut| self.trace.record_cut(context.now, cut));
         let slack = context.get_execution_slack();
@@ -602,6 +608,8 @@ impl Node {
         let cut_cost = uncut_cost.saturating_sub(self.replicas.get_uncut_cost());
         self.requests.load_meter.record_cuts(&context.feed, &blocks, cut_cost);
         if is_new_config {
+            self.requests.credits.has_early_cuts =
+                update.config.find_early_cut_interval().is_some();
             self.replicas.iter_mut().for_each(|replica| replica.update_votes(context));
         }
         self.sequencer.send_checkpoint_votes(confirm_checkpoints(&self.replicas, context));
@@ -628,7 +636,7 @@ impl Node {
             self.replicas.iter().map(|it| it.get_flush_backlog_bytes(context)).sum();
         let stores = self.replicas.iter().filter_map(|replica| replica.get_store());
         let Context { history_backlog, feed, limits, now, .. } = context;
-        let id_window = (feed.config.get_id_window(), feed.config.block_interval);
+        let id_window = (feed.config.count_id_window_intervals(), feed.config.block_interval);
         let stretched_block =
             history_backlog.track_stretched_blocks(*now, feed.last_block, id_window);
 

@@ -8,6 +8,7 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::digest::ShardDigest;
+use mergeledger_protocol::early_cuts::EarlyBlockCounter;
 use mergeledger_protocol::routes::Routes;
 
 use mergeledger_protocol::timing::Timing;
@@ -33,6 +34,7 @@ pub(crate) struct SequencerView {
     /// With their arrival times.
     cuts: BTreeMap<BlockNumber, (Arc<Cut>, MonotonicTime)>,
     idle_blocks: BTreeSet<BlockNumber>,
+    pub early_blocks: EarlyBlockCounter,
     /// `None` until the sequencer has registered this process.
     last_cut_time: Option<MonotonicTime>,
     /// The start times of the last bursts of cuts, oldest first.
@@ -54,6 +56,7 @@ impl SequencerView {
             omitted_block: BlockNumber(0),
             cuts: BTreeMap::new(),
             idle_blocks: BTreeSet::new(),
+            early_blocks: EarlyBlockCounter::default(),
             last_cut_time: None,
             burst_times: [None; 2],
         }
@@ -85,6 +88,9 @@ impl SequencerView {
 
         self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, (Arc::clone(cut), now))));
         self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
+        for cut in &update.cuts {
+            self.early_blocks.record_block(&self.config, cut.block, cut.timestamp_micros);
+        }
         self.idle_blocks.extend(&update.idle_blocks);
         self.idle_blocks.retain(|block| self.cuts.contains_key(block));
     }
@@ -103,6 +109,36 @@ impl SequencerView {
     /// After `halt_timeout` without a burst, the cuts are halted instead.
     pub fn has_slow_cuts(&self, now: MonotonicTime, halt_timeout: Duration) -> bool {
         matches!(self.burst_times, [Some(_), Some(time)] if now - time < halt_timeout)
+    }
+
+    /// Returns the number of blocks in the last `duration`, and at least one per block interval.
+    pub fn count_blocks(&self, duration: Duration) -> u64 {
+        self.early_blocks.count_blocks(&self.config, duration)
+    }
+
+    /// Like [`Self::count_blocks`], for a period between multiples of the result. The early blocks
+    /// only multiply it by a power of two, so that those multiples rarely move.
+    pub fn count_period_blocks(&self, duration: Duration) -> u64 {
+        let interval_count = self.config.convert_to_block_count(duration).max(1);
+        interval_count << (self.count_blocks(duration) / interval_count).max(1).ilog2()
+    }
+
+    /// Returns the time that the last `block_count` blocks took, at one block interval each or less.
+    pub fn estimate_duration(&self, block_count: u64) -> Duration {
+        self.early_blocks.estimate_duration(&self.config, block_count)
+    }
+
+    /// Returns the blocks of the ID window that also lie within its duration.
+    pub fn count_id_window_blocks(&self) -> u64 {
+        let count =
+            self.early_blocks.count_blocks_in_windows(self.config.count_id_window_intervals());
+        count.min(self.config.get_id_window(self.last_block))
+    }
+
+    /// Returns the cap window of `block`, or of the oldest later block whose cut the feed holds.
+    pub fn find_cap_window(&self, block: BlockNumber) -> Option<u64> {
+        let (_, (cut, _)) = self.cuts.range(block..).next()?;
+        self.config.find_cap_window(cut.block, cut.timestamp_micros)
     }
 
     /// Returns whether `node` applies its siblings' effects instead of executing.
@@ -149,7 +185,7 @@ impl SequencerView {
     }
 
     pub fn create_deletion_task(&self, chain: RecordedChain) -> Option<DeletionTask> {
-        let retained_block_count = self.config.get_id_window();
+        let retained_block_count = self.config.get_id_window(self.last_block);
         Some(DeletionTask {
             is_paced: false,
             chain,

@@ -8,6 +8,7 @@ use mergeledger_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
+use crate::early_cuts::{IntervalActivation, count_intervals};
 use crate::placement::order_shards;
 use crate::regions::RowRegions;
 use crate::rules::{RulesActivation, RulesVersion};
@@ -74,6 +75,9 @@ pub struct ClusterConfig {
     /// Overrides [`DEFAULT_MAX_OPEN_HOLD_COUNT`]. Outcomes depend on it, so it never changes.
     #[serde(default)]
     pub max_open_holds_per_shard: Option<u32>,
+    /// The changes of `min_block_interval`. Append-only, so that any later configuration can replay a block.
+    #[serde(default)]
+    pub min_block_intervals: Vec<IntervalActivation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +156,8 @@ pub enum AdminCommand {
     Seal,
     /// Lets the cluster go on without the archive's newest head.
     DeclareArchiveGone,
+    /// Governs the blocks that are cut after it. See [`crate::early_cuts`].
+    SetMinBlockInterval(Duration),
     SetRowRegions(RowRegions),
 }
 
@@ -209,6 +215,7 @@ impl ClusterConfig {
             origin_legacy_end_block: None,
             max_removed_node: None,
             max_open_holds_per_shard: None,
+            min_block_intervals: Vec::new(),
             rules: vec![RulesActivation {
                 version: RulesVersion::LATEST,
                 first_block: BlockNumber(0),
@@ -238,17 +245,27 @@ impl ClusterConfig {
         Some(self.origin.map_or(start_block, |origin| origin.base_block))
     }
 
-    /// Rounds up, so the result is at least 1 for a non-zero `duration`.
+    /// Counts one block per `block_interval`, and rounds up. Early cuts add
+    /// [further ones](crate::early_cuts::EarlyBlockCounter).
     pub fn convert_to_block_count(&self, duration: Duration) -> u64 {
-        duration.as_micros().div_ceil(self.block_interval.as_micros().max(1)) as u64
+        count_intervals(duration, self.block_interval)
     }
 
-    /// Returns how many blocks before its own an entry's IDs may last have been checked. A block
+    /// Returns how many blocks before `block` its entries' IDs may last have been checked. It
     /// skips an entry with an older check. The default is twice the sequencer's cut window.
-    pub fn get_id_window(&self) -> u64 {
+    pub fn get_id_window(&self, block: BlockNumber) -> u64 {
+        self.count_id_window_blocks(self.get_min_block_interval_at(block))
+    }
+
+    /// Returns the ID window without early cuts, which is also its duration in block intervals.
+    pub fn count_id_window_intervals(&self) -> u64 {
+        self.count_id_window_blocks(self.block_interval)
+    }
+
+    fn count_id_window_blocks(&self, interval: Duration) -> u64 {
         const DURATION: Duration = Duration::from_millis(3200);
         (self.id_window_block_count)
-            .unwrap_or_else(|| self.convert_to_block_count(DURATION).max(MIN_ID_WINDOW_BLOCK_COUNT))
+            .unwrap_or_else(|| count_intervals(DURATION, interval).max(MIN_ID_WINDOW_BLOCK_COUNT))
     }
 
     /// Returns the limit of each shard, above which it refuses holds as `too_many_holds`.

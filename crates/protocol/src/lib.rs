@@ -16,6 +16,7 @@ pub mod config;
 pub mod cut;
 pub mod decisions;
 pub mod digest;
+pub mod early_cuts;
 pub mod entry;
 mod error;
 pub mod extensible;

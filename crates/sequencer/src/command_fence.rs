@@ -21,6 +21,7 @@ enum Subject {
     Nodes,
     Registration(NodeId),
     Indexer,
+    MinBlockInterval,
 }
 
 pub(crate) struct CommandFence {
@@ -64,6 +65,7 @@ fn find_subject(command: &AdminCommand) -> Option<Subject> {
         }
         AdminCommand::DeclareNodeLost(node) => Some(Subject::Registration(*node)),
         AdminCommand::SetIndexer { .. } => Some(Subject::Indexer),
+        AdminCommand::SetMinBlockInterval(_) => Some(Subject::MinBlockInterval),
         // Its client may know only a node file's configuration.
         AdminCommand::DeclareArchiveGone => None,
         // Nothing undoes these.

@@ -2,7 +2,7 @@
 //!
 //! A rejected command changes nothing, and so does the repetition of an accepted one.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord, describe_removed_node_id,
@@ -49,6 +49,7 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         | AdminCommand::SetIndexer { address: None }
         | AdminCommand::DeclareNodeLost(_)
         | AdminCommand::ArchiveThrough(_)
+        | AdminCommand::SetMinBlockInterval(_)
         | AdminCommand::Seal
         | AdminCommand::DeclareArchiveGone => Ok(()),
     }
@@ -114,6 +115,7 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             *requested_block = state.last_block.min(*block).max(*requested_block);
             Ok(())
         }
+        AdminCommand::SetMinBlockInterval(interval) => set_min_block_interval(state, *interval),
         AdminCommand::Seal => start_sealing(state),
         AdminCommand::DeclareArchiveGone => {
             state.ownership.waive_head_check();
@@ -157,6 +159,16 @@ fn check_revocation_capacity(state: &State, name: &String) -> Result<(), String>
     let revoked_names = state.config.revoked_certificates.iter();
     let limited_names = Vec::from_iter(revoked_names.filter(|name| !recorded_names.contains(name)));
     check_capacity("revoked certificates", &limited_names)
+}
+
+fn set_min_block_interval(state: &mut State, interval: Duration) -> Result<(), String> {
+    if interval != state.config.get_min_block_interval() {
+        check_capacity("changes of min_block_interval", &state.config.min_block_intervals)?;
+        state.config.validate_min_block_interval(interval)?;
+        let first_block = state.last_block + 1;
+        state.edit_config().set_min_block_interval(interval, first_block);
+    }
+    Ok(())
 }
 
 fn create_asset(state: &mut State, id: AssetId, code: &str, scale: u8) -> Result<(), String> {

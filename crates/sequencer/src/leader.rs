@@ -47,6 +47,8 @@ pub(crate) struct Leader {
     pub heads: HeadWriter,
     reports: ReportTable,
     cuts: CutScheduler,
+    /// The cap window of the last cut.
+    cap_window: Option<u64>,
     admission: AdmissionController,
     routes: RoutePlanner,
     barriers: Barriers,
@@ -84,6 +86,7 @@ impl Leader {
             heads: HeadWriter::new(leadership),
             reports,
             cuts: CutScheduler::new(context.now),
+            cap_window: None,
             admission: AdmissionController::new(
                 admission_limit,
                 context.limits.initial_admission_limit,
@@ -184,6 +187,7 @@ impl Leader {
     fn handle_report(&mut self, context: &mut Context, report: NodeReport, is_proxied: bool) {
         let node = report.node;
         self.reports.insert_report(context, &self.state, report, is_proxied);
+        self.cuts.handle_report(context.now);
         let mut members = self.state.membership.iter_members().filter(|member| member.node == node);
         if members.any(|member| self.reports.is_member_obsolete(&self.state, member)) {
             // Until the member is replaced, one more failure may cost the quorum.
@@ -244,8 +248,13 @@ impl Leader {
         self.propose_head_entries(false);
         if has_attempted_head
             && self.owns_lineage()
-            && let Some(entry) =
-                self.cuts.poll_cut(context, &self.state, &self.reports, member.get_clocks_mut())
+            && let Some(entry) = self.cuts.poll_cut(
+                context,
+                &self.state,
+                &self.reports,
+                self.routes.get_routes(),
+                member.get_clocks_mut(),
+            )
         {
             if !self.archive_votes.is_empty() {
                 let votes = std::mem::take(&mut self.archive_votes).into_values().collect();
@@ -257,19 +266,7 @@ impl Leader {
             }
             self.propose_head_entries(true);
             self.propose_entry(entry);
-            let is_follower = |node| self.routes.get_routes().is_substituted(node);
-            let executor_loads = self.reports.list_recent_loads(context, |node| !is_follower(node));
-            let follower_loads = self.reports.list_recent_loads(context, is_follower);
-            let has_recovering_node = self.reports.has_recovering_node(context, &self.state);
-            self.admission.record_recovery_state(context.now, has_recovering_node);
-            self.admission.update_limit(
-                executor_loads,
-                follower_loads,
-                &self.state.config.get_timing(),
-            );
-            self.distributor.admission_limit = self.admission.get_limit();
-            self.routes.update_routes(context, &self.state, &self.reports);
-            self.distributor.routes = Arc::clone(self.routes.get_routes());
+            self.update_controllers(context);
         }
         let mut should_transfer = false;
         if (context.now >= self.maintenance_time || self.is_membership_changing())
@@ -293,6 +290,29 @@ impl Leader {
         } else if should_transfer {
             member.transfer_leadership(context);
         }
+    }
+
+    /// Follows each cut. With early cuts, only the first one of a window updates the limit and the routes.
+    fn update_controllers(&mut self, context: &Context) {
+        let State { config, last_block, last_timestamp_micros, .. } = &self.state;
+        self.reports.early_blocks.record_block(config, *last_block, *last_timestamp_micros);
+        let window = config.find_cap_window(*last_block, *last_timestamp_micros);
+        if std::mem::replace(&mut self.cap_window, window).is_some_and(|it| Some(it) == window) {
+            return;
+        }
+        let is_follower = |node| self.routes.get_routes().is_substituted(node);
+        let executor_loads = self.reports.list_recent_loads(context, |node| !is_follower(node));
+        let follower_loads = self.reports.list_recent_loads(context, is_follower);
+        let has_recovering_node = self.reports.has_recovering_node(context, &self.state);
+        self.admission.record_recovery_state(context.now, has_recovering_node);
+        self.admission.update_limit(
+            executor_loads,
+            follower_loads,
+            &self.state.config.get_timing(),
+        );
+        self.distributor.admission_limit = self.admission.get_limit();
+        self.routes.update_routes(context, &self.state, &self.reports);
+        self.distributor.routes = Arc::clone(self.routes.get_routes());
     }
 
     fn propose_head_entries(&mut self, is_cutting: bool) {

@@ -74,7 +74,8 @@ impl Placement {
 
 fn advance_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec<Entry> {
     let cut_window = context.limits.get_cut_window(state.config.block_interval);
-    let max_lag = (cut_window / 4).max(MIN_SWITCH_LAG_BLOCK_COUNT);
+    let max_lag = (reports.early_blocks)
+        .count_blocks_in_windows((cut_window / 4).max(MIN_SWITCH_LAG_BLOCK_COUNT));
     let caught_up_shards: BTreeSet<_> = (reports.iter_replica_reports(state))
         .filter(|(node, report)| {
             state.config.get_placement(report.shard).joining == Some(*node)

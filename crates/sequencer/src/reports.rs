@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use mergeledger_protocol::early_cuts::EarlyBlockCounter;
 use mergeledger_protocol::{cut::ReplicaReport, flow::LoadReport, rules::RulesVersion};
 use mergeledger_types::{MonotonicTime, NodeId};
 
@@ -12,6 +13,8 @@ use crate::{context::Context, membership::Member, message::NodeReport, state::St
 #[derive(Default)]
 pub(crate) struct ReportTable {
     nodes: BTreeMap<NodeId, NodeHealth>,
+    /// Relates the lags in the reports to time.
+    pub early_blocks: EarlyBlockCounter,
 }
 
 struct NodeHealth {

@@ -196,9 +196,9 @@ impl Router {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context, block_interval: Duration) {
+    pub fn poll(&mut self, context: &mut Context, min_block_interval: Duration) {
         if let Some(leadership) = self.leadership {
-            self.relay.forward_due_reports(context, leadership.node, block_interval);
+            self.relay.forward_due_reports(context, leadership.node, min_block_interval);
         }
     }
 }

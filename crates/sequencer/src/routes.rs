@@ -179,7 +179,7 @@ impl RoutePlanner {
             .filter_map(|(&node, shards)| {
                 let report = reports.find_recent_report(context, node)?;
                 let processing_time = report.load.processing_time.unwrap_or_default();
-                Some((node, (processing_time, compute_lag(report, shards, state))))
+                Some((node, (processing_time, compute_lag(report, shards, state, reports))))
             })
             .collect();
         // The extra zero exposes the lag of a row's only node.
@@ -324,13 +324,18 @@ fn is_slow(
 }
 
 /// Returns how far the slowest of `shards` is behind the watermark, beyond a follower's normal lag.
-fn compute_lag(report: &NodeReport, shards: &[ShardId], state: &State) -> Duration {
+fn compute_lag(
+    report: &NodeReport,
+    shards: &[ShardId],
+    state: &State,
+    reports: &ReportTable,
+) -> Duration {
     let votes = report.replicas.iter().filter(|vote| shards.binary_search(&vote.shard).is_ok());
     let durable_block = (votes.clone().map(|vote| vote.durable_block).min())
         .filter(|_| votes.count() == shards.len())
         .unwrap_or(BlockNumber(0));
     let block_count = state.watermark.saturating_sub(durable_block.0).0;
-    let lag = state.config.block_interval * u32::try_from(block_count).unwrap_or(u32::MAX);
+    let lag = reports.early_blocks.estimate_duration(&state.config, block_count);
     lag.saturating_sub(state.config.get_timing().control_period * 2)
 }
 

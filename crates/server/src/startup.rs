@@ -121,7 +121,7 @@ fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions
     let mut limits = NodeLimits::default();
     limits.set_worker_count(worker_count);
     limits.sequencer.max_rules_version = get_supported_versions().1;
-    limits.history.recent_block_count = file.genesis.get_id_window();
+    limits.history.recent_block_count = file.genesis.count_id_window_intervals();
     let configured_bytes = file.history_cache_mib.map(|mib| u64::from(mib.get()) << 20);
     if let Some(byte_count) = configured_bytes.or_else(choose_index_memory_bytes) {
         tracing::info!(history_cache_mib = byte_count >> 20, "sized the history index's memory");

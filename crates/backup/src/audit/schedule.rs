@@ -50,7 +50,7 @@ pub(crate) struct AuditSchedule {
 
 impl AuditSchedule {
     pub fn new(archive: Archive, source: &BackupSource) -> Self {
-        let takeover_block_count = source.config.convert_to_block_count(TAKEOVER_DURATION);
+        let takeover_block_count = source.count_blocks(TAKEOVER_DURATION);
         let expired_block =
             source.archive.find_complete_block().saturating_sub(takeover_block_count);
         Self::from_auditor(Auditor::new(archive, source.lineage), expired_block)

@@ -304,6 +304,7 @@ fn restore_point_has_the_real_time_while_block_time_is_ahead() {
         config: ClusterConfig::new(ClusterId(1), Vec::new(), 0, ShardCount(1), interval).into(),
         archive: ArchiveState { shards, ..ArchiveState::default() }.into(),
         origin_details: None,
+        early_blocks: Default::default(),
         last_cut: Cut { block: recorded.block, timestamp_micros, ranges: Vec::new() }.into(),
         written_log_bytes: 0,
         replicas: Vec::new(),

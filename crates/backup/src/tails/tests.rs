@@ -80,6 +80,7 @@ impl TestLedger {
             config: config.into(),
             archive: ArchiveState { shards, ..ArchiveState::default() }.into(),
             origin_details: None,
+            early_blocks: Default::default(),
             last_cut: Cut { block, timestamp_micros: 1, ranges: Vec::new() }.into(),
             written_log_bytes: 0,
             store: create_store(),

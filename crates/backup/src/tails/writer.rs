@@ -84,9 +84,8 @@ impl TailWriter {
         source: &'a BackupSource,
         now: Instant,
     ) -> Vec<SectionPlan<'a>> {
-        let subtract_duration = |block: BlockNumber, duration| {
-            block.saturating_sub(source.config.convert_to_block_count(duration))
-        };
+        let subtract_duration =
+            |block: BlockNumber, duration| block.saturating_sub(source.count_blocks(duration));
         let skipped_block = subtract_duration(source.last_cut.block, MAX_BACKLOG_DURATION)
             .max(subtract_duration(source.archive.find_complete_block(), RESTORE_POINT_LAG));
         let mut previous_blocks = std::mem::take(&mut self.pending_blocks);

@@ -416,7 +416,9 @@ fn record_time(block: u64, micros: i64) -> HistoryEvent {
 fn detects_wrong_outcomes_on_both_sides_of_a_cap_window_end() {
     let window_micros = std::num::NonZeroU64::new(200_000);
     let patch = build_patch(|patch| patch.debit_cap_per_block = Some(Some(10)));
-    for (first_block, micros, remainder) in [(0, 199_999, 2), (0, 200_000, 10), (5, 199_999, 10)] {
+    for (first_block, micros, remainder) in
+        [(0, 199_999, 2_u64), (0, 200_000, 10), (5, 199_999, 10)]
+    {
         let context = [
             HistoryEvent::CapWindows { first_block: BlockNumber(first_block), window_micros },
             update_account(10, 1, patch, commit_in(3)),
@@ -427,7 +429,12 @@ fn detects_wrong_outcomes_on_both_sides_of_a_cap_window_end() {
         let pay_excess = |excess, result| pay_amount(1, remainder + excess, result);
         let (commit, refusal) = (commit_in(4), refuse_in(4, DebitCapExceeded, 1));
         assert_detects(&context, pay_excess(0, commit), pay_excess(1, commit), LimitBroken);
-        assert_detects(&context, pay_excess(1, refusal), pay_excess(0, refusal), UnjustifiedRefusal);
+        assert_detects(
+            &context,
+            pay_excess(1, refusal),
+            pay_excess(0, refusal),
+            UnjustifiedRefusal,
+        );
         // Without the time of block 4, it may be in either window.
         assert_violations(&[&context[..4], &[pay_amount(1, 10, commit)]].concat(), &[]);
         let expected = if first_block == 0 { &[][..] } else { &[UnjustifiedRefusal] };

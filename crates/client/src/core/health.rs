@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::early_cuts::EarlyBlockCounter;
 use mergeledger_protocol::flow::{LagState, NodeProgress};
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
@@ -64,6 +65,7 @@ pub type RoutingRank = (HealthState, bool, bool);
 
 #[derive(Default)]
 pub struct ClusterProgress {
+    early_blocks: EarlyBlockCounter,
     /// The newest block that any node is known to have finished.
     pub finished_block: BlockNumber,
     /// When any node last sent a frame.
@@ -305,7 +307,8 @@ impl Health {
         progress.record_round_trip(now, row, round_trip);
         let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;
         let max_serving_lag = config.get_timing().max_serving_lag;
-        let slack_count = config.convert_to_block_count(max_serving_lag);
+        progress.early_blocks.record_block(config, node.last_cut_block, now.0.as_micros() as u64);
+        let slack_count = progress.early_blocks.count_blocks(config, max_serving_lag);
         // The requests that accompanied such a probe are resent at once, also if the node is behind.
         let is_misrouted = node.lag != LagState::Current && probe.is_first_contact;
         self.is_behind = node.finished_block < probe.reference_block && !is_misrouted;

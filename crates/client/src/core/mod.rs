@@ -522,6 +522,7 @@ impl ClientCore {
         let max_flushes_per_block = self.options.flushes_per_block.unwrap_or(MAX_FLUSHES_PER_BLOCK);
         Schedule {
             block_interval: config.block_interval,
+            early_cut_interval: config.find_early_cut_interval(),
             flushes_per_block,
             max_flushes_per_block,
             period_offset,

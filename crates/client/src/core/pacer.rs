@@ -3,6 +3,8 @@
 //! A frame costs a node far more than an operation does. A busy client therefore flushes in a few
 //! slots per block interval, the last of them just before the node's submit deadline. An idle
 //! client flushes at once. See `journal/client-batching.md`.
+//!
+//! With early cuts, no deadline is known. A client then only keeps a distance between its frames.
 
 use std::{num::NonZeroU32, time::Duration};
 
@@ -27,6 +29,8 @@ const MIN_READ_SPACING: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
     pub block_interval: Duration,
+    /// `min_block_interval`, if it permits early cuts.
+    pub early_cut_interval: Option<Duration>,
     pub flushes_per_block: u32,
     /// Replaces `flushes_per_block`, and the node's limit, as far as the frames are large.
     pub max_flushes_per_block: u32,
@@ -64,6 +68,9 @@ impl Pacer {
         round_trip: Duration,
         has_operations: bool,
     ) -> MonotonicTime {
+        if let Some(spacing) = self.find_early_spacing(schedule) {
+            return now.max(self.flush_time + spacing);
+        }
         let schedule = self.limit_schedule(schedule);
         let next_slot_time = self.get_next_slot_time(now, schedule, round_trip);
         let slot_time = *self.slot_time.get_or_insert(next_slot_time);
@@ -114,6 +121,13 @@ impl Pacer {
     /// Returns the block intervals per flush.
     pub fn get_period(&self) -> u32 {
         self.skipped_interval_count + 1
+    }
+
+    /// Returns the least time between two frames under early cuts. Among many callers, slots apply instead.
+    fn find_early_spacing(&self, schedule: Schedule) -> Option<Duration> {
+        let interval = schedule.early_cut_interval.filter(|_| !self.has_many_callers())?;
+        let slot_limit = self.slot_limit.map_or(u32::MAX, NonZeroU32::get);
+        Some((interval / 2).max(schedule.block_interval / slot_limit))
     }
 
     fn get_slot_length(&self, schedule: Schedule) -> Duration {

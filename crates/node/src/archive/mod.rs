@@ -121,7 +121,7 @@ impl Archiver {
             .or_else(|| lacks_setting.then(|| NO_ARCHIVE_SETTING.to_owned()));
         (self.archive.is_some() || error.is_some()).then(|| ArchiveStatus {
             archived_block,
-            lag_millis: lag_block_count * feed.config.block_interval.as_millis() as u64,
+            lag_millis: feed.estimate_duration(lag_block_count).as_millis() as u64,
             error,
             verification: self.scrub.get_status(context),
             losses: self.shards.values().filter_map(|shard| shard.repairs.lost_blocks).collect(),

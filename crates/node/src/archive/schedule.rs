@@ -17,7 +17,7 @@ const STAGGER_MULTIPLIER: u64 = 7919;
 /// Returns whether `recorded` lags by more than it does with a row down.
 pub(super) fn is_archive_behind(recorded: ArchivePosition, context: &Context) -> bool {
     let max_lag = context.limits.archive.interval * 2 + context.limits.archive.takeover_timeout;
-    recorded.block + context.feed.config.convert_to_block_count(max_lag) < context.feed.watermark
+    recorded.block + context.feed.count_blocks(max_lag) < context.feed.watermark
 }
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl UploadSchedule {
         let (feed, limits) = (&context.feed, &context.limits.archive);
         let ShardArchive { recorded: base, proposed } = self.state;
         // The shards' periods are staggered, so that a node's transfers do not form a burst.
-        let block_count = feed.config.convert_to_block_count(limits.interval).max(1);
+        let block_count = feed.count_period_blocks(limits.interval);
         let offset = u64::from(shard.0).wrapping_mul(STAGGER_MULTIPLIER) % block_count;
         let get_period = |block: BlockNumber| (block.0 + offset) / block_count;
         // Tails extend a restore point, so a new ledger needs its first one at once.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::OriginDetails;
+use mergeledger_protocol::early_cuts::EarlyBlockCounter;
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut, decode_prefix, encode};
 use mergeledger_sequencer::Sequencer;
 use mergeledger_storage::{Checkpoint, ShardStore, StorageError, Store};
@@ -35,6 +36,7 @@ pub struct BackupSource {
     pub archive: Arc<ArchiveState>,
     pub origin_details: Option<OriginDetails>,
     pub last_cut: Arc<Cut>,
+    pub early_blocks: EarlyBlockCounter,
     /// Since the process started.
     pub written_log_bytes: u64,
     pub store: Store,
@@ -52,6 +54,11 @@ pub struct TailReplica {
 }
 
 impl BackupSource {
+    /// Returns the number of blocks in the last `duration`, and at least one per block interval.
+    pub fn count_blocks(&self, duration: std::time::Duration) -> u64 {
+        self.early_blocks.count_blocks(&self.config, duration)
+    }
+
     pub(crate) fn collect(
         sequencer: &Sequencer,
         restore: &Restore,
@@ -76,6 +83,7 @@ impl BackupSource {
             archive: Arc::clone(&feed.archive),
             origin_details: restore.get_origin_details(),
             last_cut: Arc::clone(feed.find_cut(feed.last_block)?),
+            early_blocks: feed.early_blocks.clone(),
             written_log_bytes: log.get_written_bytes(),
             store: store.clone(),
             replicas: replicas.iter().filter_map(collect_replica).collect(),

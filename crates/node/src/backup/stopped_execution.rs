@@ -60,7 +60,8 @@ pub fn execute_stopped_block(
             entries: entries.iter().cloned().map(EntrySource::from).collect(),
             assets: crate::sequencer_view::list_assets(config, block),
             rules_version: config.get_rules_version(block),
-            id_window: config.get_id_window(),
+            cap_window: config.find_cap_window(block, cut.timestamp_micros),
+            id_window: config.get_id_window(block),
             max_open_hold_count: config.get_max_open_hold_count(),
             fault: None,
         };

@@ -76,8 +76,13 @@ impl StoppedNode {
         seed: HashSeed,
     ) -> Result<StoppedShard, NodeError> {
         let load_blocks = || {
-            let (shard, extent) =
-                Shard::open(&self.store, self.log_reader.clone(), (id, shard_count), seed, 0)?;
+            let (shard, extent) = Shard::open(
+                &self.store,
+                self.log_reader.clone(),
+                (id, shard_count),
+                seed,
+                Default::default(),
+            )?;
             let log = self.shard_logs.get(&id);
             for source in
                 log.iter().flat_map(|log| log.find_blocks(extent.block + 1, block, usize::MAX))

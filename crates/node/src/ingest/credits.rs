@@ -22,6 +22,8 @@ const MAX_EXCESS_SHARE_COUNT: u64 = 3;
 const CREDIT_PERIOD_COUNT: usize = 5;
 /// The frames with operations that a node aims to receive per block interval and network thread.
 const TARGET_FRAME_COUNT: usize = 48;
+/// Replaces it with early cuts, which trade CPU time for latency.
+const EARLY_CUT_FRAME_COUNT: usize = 8 * TARGET_FRAME_COUNT;
 /// The most such frames per second. With their replies, they take about half of a core.
 const MAX_FRAME_RATE: f64 = 2000.0;
 /// Replaces `MAX_FRAME_RATE` while blocks take longer than a control period.
@@ -36,6 +38,7 @@ const MAX_RECEIVE_TIME: Duration = Duration::from_millis(60);
 pub(crate) struct Credits {
     timing: Timing,
     network_thread_count: usize,
+    pub has_early_cuts: bool,
     /// The admission limit, per control period.
     share: u64,
     /// The values of `share` in the preceding periods, newest first. A debt may stem from their
@@ -89,6 +92,7 @@ impl Credits {
         Self {
             timing,
             network_thread_count,
+            has_early_cuts: false,
             share,
             previous_shares: [0; CREDIT_PERIOD_COUNT],
             local_share: share,
@@ -254,7 +258,9 @@ impl Credits {
     }
 
     pub fn get_flush_slot_count(&self) -> u8 {
-        (TARGET_FRAME_COUNT * self.network_thread_count / self.callers.len().max(1))
+        let frame_count =
+            if self.has_early_cuts { EARLY_CUT_FRAME_COUNT } else { TARGET_FRAME_COUNT };
+        (frame_count * self.network_thread_count / self.callers.len().max(1))
             .clamp(1, u8::MAX.into()) as u8
     }
 

@@ -4,10 +4,16 @@
 //! the cut. So the node flushes at a deadline just early enough for the next cut. Two more flushes
 //! limit the cost of jitter (see `journal/flush-timing.md`): an advance flush, so that a late report
 //! delays only the newest batches, and a flush at once for a batch that has just missed the deadline.
+//! With early cuts, [`EarlyFlushes`] adds one flush per block.
+
+mod early_flushes;
 
 use std::time::Duration;
 
-use mergeledger_types::{MonotonicTime, PhaseEstimator};
+use mergeledger_sequencer::FeedUpdate;
+use mergeledger_types::{BlockNumber, MonotonicTime, PhaseEstimator};
+
+use self::early_flushes::EarlyFlushes;
 
 /// Covers the report's way to the leader, and the cut's way from the leader to this node.
 const SEQUENCER_DELAY: Duration = Duration::from_millis(12);
@@ -42,6 +48,7 @@ pub(crate) struct FlushSchedule {
     open_flush: Option<OpenFlush>,
     /// The latest time to append the batches whose IDs a flush has checked.
     append_time: Option<MonotonicTime>,
+    early_flushes: EarlyFlushes,
 }
 
 struct OpenFlush {
@@ -61,12 +68,24 @@ impl FlushSchedule {
             late_flush_limit: now,
             open_flush: None,
             append_time: None,
+            early_flushes: EarlyFlushes::default(),
         }
     }
 
-    pub fn handle_cut(&mut self, now: MonotonicTime, report_delay: Duration) {
-        self.cut_phase.record_observation(now, self.block_interval);
+    pub fn handle_cuts(&mut self, now: MonotonicTime, update: &FeedUpdate, report_delay: Duration) {
+        let min_interval = update.config.find_early_cut_interval();
+        // The leader's timer cuts at the start of a window, and an early cut's time shows how long ago that was.
+        let last_cut = update.cuts.last().filter(|_| min_interval.is_some());
+        let offset =
+            last_cut.map_or(0, |cut| cut.timestamp_micros % self.block_interval.as_micros() as u64);
+        let timer_time = now + (self.block_interval - Duration::from_micros(offset));
+        self.cut_phase.record_observation(timer_time, self.block_interval);
         self.report_delay = report_delay;
+        self.early_flushes.handle_cuts(now, min_interval, &update.cuts);
+    }
+
+    pub fn handle_finished_block(&mut self, block: BlockNumber) {
+        self.early_flushes.handle_finished_block(block);
     }
 
     /// Returns the delay from `time` to the next submit deadline.
@@ -75,9 +94,14 @@ impl FlushSchedule {
         self.deadline + if is_missed { self.block_interval } else { Duration::ZERO } - time
     }
 
-    pub fn get_next_flush_time(&self) -> MonotonicTime {
-        let flush_time = self.advance_time.unwrap_or(self.deadline);
-        self.append_time.map_or(flush_time, |time| time.min(flush_time))
+    pub fn get_next_flush_time(&self, has_unreported_batches: bool) -> MonotonicTime {
+        let times = [self.append_time, self.find_early_flush_time(has_unreported_batches)];
+        times.into_iter().flatten().fold(self.advance_time.unwrap_or(self.deadline), Ord::min)
+    }
+
+    fn find_early_flush_time(&self, has_unreported_batches: bool) -> Option<MonotonicTime> {
+        // The commit of a cut takes a round trip and an fsync, as a certification does.
+        self.early_flushes.find_flush_time(has_unreported_batches, self.certification_delay * 2)
     }
 
     /// Repeats this interval's advance flush at `now`, if it is over.
@@ -112,8 +136,12 @@ impl FlushSchedule {
         } else {
             let is_advance = self.advance_time.take_if(|time| now >= *time).is_some();
             let is_late = now < self.late_flush_limit && self.open_flush.is_none();
-            (has_unreported_batches && (is_advance || is_late)).then_some(Flush::Additional)?
+            let early_time = self.find_early_flush_time(has_unreported_batches);
+            (has_unreported_batches && (is_advance || is_late)
+                || early_time.is_some_and(|time| now >= time))
+            .then_some(Flush::Additional)?
         };
+        self.early_flushes.record_flush(now, has_unreported_batches);
         // With short blocks, each flush would otherwise postpone the partial report again.
         let report_time = self.open_flush.as_ref().map_or(now, |flush| flush.report_time);
         self.open_flush = Some(OpenFlush { start_time: now, report_time });

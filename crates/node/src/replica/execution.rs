@@ -294,7 +294,9 @@ impl Execution {
         let entries = log.find_entries(cut.get_shard_ranges(self.id))?;
         let (assets, rules_version) =
             (context.feed.get_assets(block), context.feed.config.get_rules_version(block));
-        let (id_window, fault) = (context.feed.config.get_id_window(), context.execution_fault);
+        let (id_window, fault) =
+            (context.feed.config.get_id_window(block), context.execution_fault);
+        let cap_window = context.feed.config.find_cap_window(block, cut.timestamp_micros);
         let max_open_hold_count = context.feed.config.get_max_open_hold_count();
         Some(CutSource {
             shard: self.id,
@@ -302,6 +304,7 @@ impl Execution {
             entries,
             assets,
             rules_version,
+            cap_window,
             id_window,
             max_open_hold_count,
             fault,

@@ -396,7 +396,7 @@ impl Replica {
             return true;
         }
         let feed = &context.feed;
-        let oldest_block = feed.last_block.saturating_sub(feed.config.get_id_window() / 2);
+        let oldest_block = feed.last_block.saturating_sub(feed.count_id_window_blocks() / 2);
         self.get_verified_block() >= oldest_block.min(feed.watermark)
     }
 

@@ -93,7 +93,7 @@ impl OpenShard {
     ) -> Result<(), ShardError> {
         let digest = (completed.block, completed.digest);
         self.digests.record_own_digest(digest, context.feed.watermark)?;
-        let retained_count = context.feed.config.convert_to_block_count(STATE_HISTORY_DURATION);
+        let retained_count = context.feed.count_blocks(STATE_HISTORY_DURATION);
         self.state_history.record_digest(completed.block, completed.digest.state, retained_count);
         self.execution.handle_block_completed(completed.block, completed.may_have_deferrals);
         self.followers.push_effects(self.shard.id, completed, context);

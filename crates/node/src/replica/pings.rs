@@ -84,7 +84,7 @@ impl Pings {
             None if is_urgent => self.confirmed_block < last_block,
             None => {
                 // At multiples of the period, the pings of all shards share one frame per sibling.
-                let period = config.convert_to_block_count(context.feed.timing.ping_interval);
+                let period = context.feed.count_period_blocks(context.feed.timing.ping_interval);
                 self.confirmed_block.0 + period / 2 < last_block.0 - last_block.0 % period
             }
         };

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use mergeledger_protocol::{flow::LagState, timing::Timing};
+use mergeledger_protocol::flow::LagState;
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
 use crate::context::Context;
@@ -102,9 +102,9 @@ impl ServiceMonitor {
 fn is_overdue(request_block: Option<BlockNumber>, timeout: Duration, context: &Context) -> bool {
     let (feed, Some(block)) = (&context.feed, request_block) else { return false };
     let block_count = u32::try_from(feed.watermark.saturating_sub(block.0).0).unwrap_or(u32::MAX);
-    let Timing { block_interval, control_period, .. } = feed.timing;
+    let min_time = feed.estimate_duration(block_count.into());
     let elapsed_time = feed.get_block_age(block + 1, context.now);
-    elapsed_time.clamp(block_interval * block_count, control_period * block_count) >= timeout
+    elapsed_time.clamp(min_time, feed.timing.control_period * block_count) >= timeout
 }
 
 fn is_recent(time: Option<MonotonicTime>, context: &Context) -> bool {

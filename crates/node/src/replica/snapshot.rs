@@ -141,7 +141,7 @@ fn choose_archive_use(
     let chain = feed.get_recorded_chain(lineage, shard);
     // This replica's absence delays the upload and the verification.
     let max_lag = (limits.interval + limits.takeover_timeout) * 3;
-    if feed.watermark > chain.end.block + feed.config.convert_to_block_count(max_lag) {
+    if feed.watermark > chain.end.block + feed.count_blocks(max_lag) {
         return None;
     }
     if limits.local_history_bytes.is_none() {

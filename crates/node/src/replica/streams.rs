@@ -72,7 +72,7 @@ impl Streams {
         log: &mut ShardLog,
         context: &mut Context,
     ) -> bool {
-        let margin_block_count = context.feed.config.get_id_window() / 4;
+        let margin_block_count = context.feed.count_id_window_blocks() / 4;
         // Behind a longer backlog, every entry would expire and be appended at its end again.
         if self.writer.count_pending_cuts(context.limits.max_cut_bytes) > margin_block_count {
             return false;

@@ -161,10 +161,12 @@ impl Replica {
     ) -> impl FnOnce() -> Result<(Arc<Shard>, CheckpointExtent), ShardError> + use<> {
         let (id, store, reader) = (self.id, context.store.clone(), context.log.get_reader());
         let (shard_count, seed) = (context.feed.config.get_shard_count(), context.hash_seed);
-        let max_pin_block_count =
-            context.limits.count_pin_blocks(context.feed.config.block_interval);
+        let pin_limits = super::shard::PinLimits {
+            max_block_count: context.limits.max_pin_block_count,
+            max_duration: context.limits.max_pin_duration,
+        };
         move || {
-            let result = Shard::open(&store, reader, (id, shard_count), seed, max_pin_block_count);
+            let result = Shard::open(&store, reader, (id, shard_count), seed, pin_limits);
             result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint))
         }
     }

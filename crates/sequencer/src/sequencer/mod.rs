@@ -376,7 +376,8 @@ impl Sequencer {
         );
         self.poll_recovery();
         self.poll_requests();
-        self.router.poll(&mut self.context, self.genesis.block_interval);
+        let config = self.follower.get_state().map_or(&self.genesis, |state| &state.config);
+        self.router.poll(&mut self.context, config.get_min_block_interval());
         self.voter.writes.poll(&mut self.context);
     }
 

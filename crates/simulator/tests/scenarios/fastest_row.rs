@@ -39,7 +39,7 @@ fn delay_blocks(ledger: &mut Ledger, delay: Duration) {
 /// A job's delay is random up to `duration`, so the delays last until the lag exceeds the ID window.
 fn stall_blocks(ledger: &mut Ledger, duration: Duration) {
     delay_blocks(ledger, duration);
-    let min_lag = ledger.cluster.get_config().get_id_window() + 2;
+    let min_lag = ledger.cluster.get_config().count_id_window_intervals() + 2;
     let has_stalled = (0..100).any(|_| {
         ledger.run_load(Duration::from_millis(300));
         let status = ledger.cluster.get_status(NODE).unwrap();

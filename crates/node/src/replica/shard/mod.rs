@@ -22,6 +22,7 @@ pub(crate) use self::error::ShardError;
 pub(crate) use self::input::CutSource;
 use self::input::{DecodedEntries, LoadedBlock, decode_entries};
 
+pub(crate) use self::pins::PinLimits;
 use self::pins::Pins;
 pub(crate) use self::start::QueuedBlock;
 pub use self::start::RarePaths;
@@ -67,7 +68,7 @@ impl Shard {
         log_reader: LogReader,
         (id, shard_count): (ShardId, ShardCount),
         seed: HashSeed,
-        max_pin_block_count: u64,
+        pin_limits: PinLimits,
     ) -> Result<(Self, CheckpointExtent), ShardError> {
         let (store, checkpoint) = store.open_shard(id)?;
         let (ledger, extent) = match checkpoint {
@@ -83,7 +84,7 @@ impl Shard {
         assert_eq!(ledger.get_block(), extent.block, "checkpoint block of shard {id}");
         let state = ShardState {
             ledger,
-            pins: Pins::new(max_pin_block_count),
+            pins: Pins::new(pin_limits),
             frontier: extent.frontier.clone(),
             staged_layout: BlockLayout::default(),
             has_executed_block: false,
