@@ -47,14 +47,24 @@ sample_nodes() {
          written_bytes: (map(.[2]) | add)}'
 }
 
-# A jq function that describes all nodes' resource use between two samples.
+# Prints the CPU time of the given processes, in seconds.
+sum_cpu_seconds() {
+    local pid
+    for pid in "$@"; do cat "/proc/$pid/stat"; done |
+        awk -v rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.2f", ticks / rate }'
+}
+
+# jq functions that describe one CPU time, and all nodes' resource use, between two samples.
 readonly FORMAT_USAGE='
+    def format_cpu($before; $after; seconds; $payment_count):
+        def round_to_hundredths: . * 100 | round / 100;
+        (($after | seconds) - ($before | seconds)) as $seconds
+        | "\($seconds * 1e6 / ([1, $payment_count] | max) | round_to_hundredths) CPU-s/M, "
+          + "\($seconds / ($after.time - $before.time) | round_to_hundredths) cores busy";
     def format_usage($before; $after; $payment_count):
         def get_delta(field): ($after | field) - ($before | field);
-        def round_to_hundredths: . * 100 | round / 100;
         ([1, $payment_count] | max) as $count
-        | "  \(get_delta(.cpu_seconds) * 1e6 / $count | round_to_hundredths) CPU-s/M, "
-          + "\(get_delta(.cpu_seconds) / get_delta(.time) | round_to_hundredths) cores busy, "
+        | "  \(format_cpu($before; $after; .cpu_seconds; $count)), "
           + "disk \(get_delta(.written_bytes) / get_delta(.time) / 1e6 | round) MB/s and "
           + "\(get_delta(.written_bytes) / $count | round) B per payment, "
           + "RSS MB \($after.resident_megabytes | join(" "))";'

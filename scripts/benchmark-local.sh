@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Starts a temporary local cluster, runs `mergeledger bench` on it, and prints each step's result
-# with the nodes' CPU time, disk writes and resident memory.
+# with the nodes' CPU time, disk writes and resident memory, and the CPU time of the gateways and
+# the generator.
 # Exits with a nonzero status unless every run is verified. Needs Linux, jq and taskset.
 set -euo pipefail
 source "$(dirname "$0")/benchmark-common.sh"
@@ -13,6 +14,8 @@ Usage: scripts/benchmark-local.sh [OPTIONS] [-- BENCH_ARGUMENTS]
   --block-interval DURATION  Time between blocks [default: 200ms]
   --pin                      Pin each node to its own core, and the generator to the other cores
   --node-cores COUNT         Like --pin, with COUNT cores per node
+  --gateways COUNT           Gateway processes, which bench gets as --http-url [default: 0]
+  --gateway-port PORT        The first of their consecutive loopback ports [default: 17402]
   --runs COUNT               Successive runs on the same cluster, each with a new seed [default: 1]
   --binary FILE              [default: target/release/mergeledger]
 
@@ -24,12 +27,17 @@ USAGE
 node_count=3
 block_interval=200ms
 node_core_count=
+gateway_count=0
+gateway_port=17402
+gateway_pids=()
 run_count=1
 binary=$(dirname "$0")/../target/release/mergeledger
 while (($#)); do
     case $1 in
     --nodes) node_count=${2:?--nodes needs a value} && shift ;;
     --block-interval) block_interval=${2:?--block-interval needs a value} && shift ;;
+    --gateways) gateway_count=${2:?--gateways needs a value} && shift ;;
+    --gateway-port) gateway_port=${2:?--gateway-port needs a value} && shift ;;
     --runs) run_count=${2:?--runs needs a value} && shift ;;
     --binary) binary=${2:?--binary needs a value} && shift ;;
     --node-cores) node_core_count=${2:?--node-cores needs a value} && shift ;;
@@ -51,20 +59,45 @@ start_cluster() {
     mapfile -t node_pids < <(jq '.nodes[].pid' "$cluster_directory/cluster.json")
 }
 
+# They share the generator's cores.
+start_gateways() {
+    local index log urls=() IFS=,
+    for ((index = 0; index < gateway_count; index++)); do
+        log=$work_directory/gateway-$index.log
+        "$binary" gateway --listen "127.0.0.1:$((gateway_port + index))" >"$log" 2>&1 &
+        gateway_pids+=($!)
+        urls+=("http://127.0.0.1:$((gateway_port + index))")
+        until grep --quiet listening "$log"; do
+            kill -0 $! 2>/dev/null || { cat "$log" >&2 && exit 1; }
+            sleep 0.1
+        done
+    done
+    bench_arguments+=(--http-url "${urls[*]}")
+    MERGELEDGER_TOKEN=$(jq --raw-output .token "$cluster_directory/cluster.json")
+    export MERGELEDGER_TOKEN
+}
+
 remove_cluster() {
+    if ((${#gateway_pids[@]})); then kill "${gateway_pids[@]}" 2>/dev/null || true; fi
     if [[ -e $cluster_directory/cluster.json ]]; then
         "$binary" local stop --directory "$cluster_directory" >/dev/null
     fi
     rm -rf "$work_directory"
 }
 
-# Reads the progress lines of `bench`, and samples the nodes before the first step and after each
+sample_processes() {
+    sample_nodes | jq --argjson gateways "$(sum_cpu_seconds "${gateway_pids[@]}")" \
+        --argjson generator "$(sum_cpu_seconds "$(<"$work_directory/bench.pid")")" \
+        '. + {gateway_cpu_seconds: $gateways, generator_cpu_seconds: $generator}'
+}
+
+# Reads the progress lines of `bench`, and samples the processes before the first step and after each
 # step. The CPU time therefore excludes account creation and verification.
 sample_step_boundaries() {
     local line
     while IFS= read -r line; do
         echo "$line" >&2
-        case $line in *"] running "* | *" committed/s, "*) sample_nodes ;; esac
+        case $line in *"] running "* | *" committed/s, "*) sample_processes ;; esac
     done
 }
 
@@ -77,7 +110,13 @@ print_steps() {
           + "\(.committed_per_second | round)/s, p50 \(.latency_ms.p50 | round) ms, "
           + "p99 \(.latency_ms.p99 | round) ms, gap \(.max_commit_gap_ms | round) ms, "
           + "seed \($report.seed), \($report.violations) violations",
-          format_usage($before; $after; [.timeline[].committed] | add)' "$work_directory/report.json"
+          (([.timeline[].committed] | add) as $count
+           | format_usage($before; $after; $count),
+             "  gateways \(format_cpu($before; $after; .gateway_cpu_seconds; $count)); "
+             + "generator \(format_cpu($before; $after; .generator_cpu_seconds; $count))"),
+          (.kinds // {} | to_entries[] | select(.key | test("read|lookup"))
+           | "  \(.key): p50 \(.value.latency_ms.p50 | round) ms, "
+             + "p99 \(.value.latency_ms.p99 | round) ms")' "$work_directory/report.json"
 }
 
 print_storage() {
@@ -90,7 +129,8 @@ print_storage() {
 }
 
 run_benchmark() {
-    "$binary" bench --json "${bench_arguments[@]}" 2>&1 >"$work_directory/report.json" |
+    (echo $BASHPID >"$work_directory/bench.pid" &&
+        exec "$binary" bench --json "${bench_arguments[@]}") 2>&1 >"$work_directory/report.json" |
         sample_step_boundaries >"$work_directory/samples.json"
     print_steps
     print_storage
@@ -104,6 +144,7 @@ trap remove_cluster EXIT
 
 start_cluster
 if [[ $node_core_count ]]; then pin_processes; fi
+if ((gateway_count)); then start_gateways; fi
 for ((run = 0; run < run_count; run++)); do
     run_benchmark
 done

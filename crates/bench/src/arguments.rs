@@ -62,13 +62,15 @@ pub struct BenchArguments {
 #[derive(Clone, Debug, clap::Args)]
 pub struct HttpOptions {
     /// Send the payments and reads over HTTP, to these comma-separated nodes or gateways. The set-up
-    /// and the verification still use the profile.
+    /// and the verification still use the profile. national sends half of its traffic there, from
+    /// 500 HTTP/2 callers.
     #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = parse_url, requires = "token")]
     pub http_url: Vec<Uri>,
-    /// Bearer token for --http-url. The contended workload needs the mint role, and the others pay.
+    /// Bearer token for --http-url. national needs the admin role, contended mint, and the others pay.
     #[arg(long, env = "MERGELEDGER_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
-    /// Payments per HTTP request. A smaller batch is sent after a tenth of the block interval.
+    /// Payments per HTTP request, except in national. A smaller batch is sent after a tenth of the
+    /// block interval.
     #[arg(long, value_name = "COUNT", default_value = "300", requires = "http_url",
         value_parser = clap::value_parser!(u64).range(1..=20_000))]
     pub batch_size: u64,
@@ -97,6 +99,9 @@ pub struct WorkloadOptions {
     /// For pools: a pool's debits per block, as a multiple of its funds [default: 10].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub turnover: Option<u32>,
+    /// For national: a multiple of its 0.5 lookups per write [default: 1].
+    #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(..=1000))]
+    pub lookup_factor: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -145,6 +150,8 @@ impl BenchArguments {
             format!("--run-dry needs --workload single-hot, got {}", workload.name)
         } else if workload.turnover.is_some() && workload.name != Workload::Pools {
             format!("--turnover needs --workload pools, got {}", workload.name)
+        } else if workload.lookup_factor.is_some() && workload.name != Workload::National {
+            format!("--lookup-factor needs --workload national, got {}", workload.name)
         } else if let Some(problem) = self.find_national_problem() {
             format!("--workload national {problem}")
         } else if let Some(client_count) = self.clients.filter(|count| count < generator_count) {
@@ -159,10 +166,21 @@ impl BenchArguments {
         Err(BenchError::Usage(message))
     }
 
+    pub(crate) fn has_national_http_callers(&self) -> bool {
+        self.workload.name == Workload::National && !self.http.http_url.is_empty()
+    }
+
+    /// Returns the options without URLs unless the workers' own clients are HTTP connections.
+    pub(crate) fn get_worker_http_options(&self) -> HttpOptions {
+        match self.has_national_http_callers() {
+            true => HttpOptions { http_url: Vec::new(), ..self.http.clone() },
+            false => self.http.clone(),
+        }
+    }
+
     fn find_national_problem(&self) -> Option<String> {
         let Self { workload, .. } = self;
         let unsupported_options = [
-            ("--http-url", !self.http.http_url.is_empty()),
             ("--history", self.history.is_some()),
             ("--greedy-profile", self.greedy_profile.is_some()),
             ("--random-id-percent", workload.random_id_percent.is_some()),

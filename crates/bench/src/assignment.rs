@@ -12,6 +12,7 @@ const DEFAULT_HTTP_CONNECTION_COUNT: usize = 2000;
 const RATE_PER_THREAD: u64 = 1_500_000;
 const HTTP_RATE_PER_THREAD: u64 = 500_000;
 const NATIONAL_RATE_PER_THREAD: u64 = 125_000;
+const NATIONAL_HTTP_RATE_PER_THREAD: u64 = 50_000;
 const CLIENTS_PER_THREAD: usize = 50;
 const MAX_DEFAULT_CLOSED_LOOP_THREAD_COUNT: usize = 6;
 
@@ -61,7 +62,7 @@ impl ClientRange {
 pub fn assign_clients(arguments: &BenchArguments, row_count: usize) -> Vec<ClientRange> {
     let (thread_count, generator_count) =
         (choose_thread_count(arguments, row_count), arguments.generator_count.get());
-    let default_count = if !arguments.http.http_url.is_empty() {
+    let default_count = if !arguments.get_worker_http_options().http_url.is_empty() {
         DEFAULT_HTTP_CONNECTION_COUNT
     } else if arguments.threads.is_none() && arguments.workload.name != Workload::Payroll {
         DEFAULT_CLIENT_COUNT.next_multiple_of(generator_count)
@@ -87,7 +88,9 @@ fn choose_thread_count(arguments: &BenchArguments, row_count: usize) -> usize {
     }
     let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let generator_count = arguments.generator_count.get();
-    let (rate_per_thread, client_count) = if arguments.http.http_url.is_empty() {
+    let (rate_per_thread, client_count) = if arguments.has_national_http_callers() {
+        (NATIONAL_HTTP_RATE_PER_THREAD, 1)
+    } else if arguments.http.http_url.is_empty() {
         let is_national = arguments.workload.name == Workload::National;
         let rate_per_thread = if is_national { NATIONAL_RATE_PER_THREAD } else { RATE_PER_THREAD };
         (rate_per_thread, arguments.clients.map_or(1, NonZeroUsize::get))

@@ -41,6 +41,7 @@ impl StepPlan {
     /// Creates a step of 1 s at 500,000 payments/s, with 100,000 wallets.
     pub fn create_for_test(name: crate::Workload) -> Self {
         let workload = WorkloadOptions {
+            lookup_factor: None,
             name,
             accounts: 100_000,
             random_id_percent: None,

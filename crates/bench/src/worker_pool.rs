@@ -11,6 +11,7 @@ use crate::assignment::assign_clients;
 use crate::driver::{StepResult, drive_step};
 use crate::generator_group::GeneratorGroup;
 use crate::greedy::GreedyCaller;
+use crate::http::HttpTargets;
 use crate::ids::get_unix_time;
 use crate::outcome_totals::MAX_SAMPLE_COUNT;
 use crate::plan::StepPlan;
@@ -28,6 +29,8 @@ pub struct WorkerPool {
     workers: Vec<(BackgroundRuntime, Arc<Worker>)>,
     greedy_caller: Option<GreedyCaller>,
     generator_count: usize,
+    /// Set only for `national`, whose HTTP callers exist beside the workers' clients.
+    http_targets: Option<Arc<HttpTargets>>,
 }
 
 impl WorkerPool {
@@ -41,7 +44,7 @@ impl WorkerPool {
             .map(|profile| GreedyCaller::create(control, profile, arguments.greedy_batches.get()));
         let row_count = control.client.get_cached_config().row_count;
         let start_worker = |clients| async move {
-            let (http, history) = (arguments.http.clone(), control.history.clone());
+            let (http, history) = (arguments.get_worker_http_options(), control.history.clone());
             let access = (profile.clone(), control.client.get_timeout());
             let connect = Worker::connect(access, http, clients, row_count, history);
             let runtime = BackgroundRuntime::new()?;
@@ -53,6 +56,9 @@ impl WorkerPool {
             workers: try_join_all(assignments.into_iter().map(start_worker)).await?,
             greedy_caller: OptionFuture::from(greedy_caller).await.transpose()?,
             generator_count: arguments.generator_count.get(),
+            http_targets: (arguments.has_national_http_callers())
+                .then(|| HttpTargets::new(&arguments.http, &profile.credentials).map(Arc::new))
+                .transpose()?,
         })
     }
 
@@ -107,7 +113,8 @@ impl WorkerPool {
         try_join_all(tasks).await?;
         group.wait_for_generators("wallets").await?;
         let tasks = self.workers.iter().map(|(runtime, worker)| {
-            runtime.run_task(national::place_opening_holds(worker.clone(), traffic_plan))
+            let targets = self.http_targets.clone();
+            runtime.run_task(national::place_opening_holds(worker.clone(), traffic_plan, targets))
         });
         let callers = try_join_all(tasks).await?;
         group.wait_for_generators("holds").await?;

@@ -28,6 +28,7 @@ fn main() {
         start_time: SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970"),
         duration: Duration::from_secs(arguments.seconds.into()),
         generator_count: 12,
+        lookup_factor: 1.0,
     };
     println!("seed {}\n{}", plan.seed, run_serial_model(plan, |_, _| {}));
 }

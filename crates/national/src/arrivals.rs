@@ -70,9 +70,9 @@ fn list_shares(plan: &Plan, second: u64) -> Shares {
         (Arrival::Conflict, CONFLICT_SHARE),
         (Arrival::WalletBalance, 0.45),
         (Arrival::MerchantBalance, 0.15),
-        (Arrival::RecentLookup, 0.45),
-        (Arrival::UnusedLookup, 0.045),
-        (Arrival::OldLookup, 0.005),
+        (Arrival::RecentLookup, 0.45 * plan.lookup_factor),
+        (Arrival::UnusedLookup, 0.045 * plan.lookup_factor),
+        (Arrival::OldLookup, 0.005 * plan.lookup_factor),
     ]
 }
 

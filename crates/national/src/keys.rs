@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use rand::Rng;
+use smallvec::SmallVec;
 use uuid::{Builder, Uuid};
 
 use crate::merchants::draw_rank;
@@ -22,16 +23,46 @@ pub enum Key {
     Text([u8; 15]),
 }
 
-impl fmt::Display for Key {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Uuid(uuid) => uuid.fmt(formatter),
-            Self::Order { merchant, counter } => write!(formatter, "m{merchant}-{counter}"),
+/// Exceeds the text of an order with two numbers of 20 digits.
+const MAX_TEXT_BYTES: usize = 64;
+
+impl Key {
+    /// Passes the key's text to `visit`, without an allocation.
+    pub fn visit_text<T>(&self, visit: impl FnOnce(&str) -> T) -> T {
+        let mut text = SmallVec::<[u8; MAX_TEXT_BYTES]>::new();
+        match *self {
+            Self::Uuid(uuid) => {
+                return visit(uuid.hyphenated().encode_lower(&mut Uuid::encode_buffer()));
+            }
+            Self::Order { merchant, counter } => {
+                for (prefix, number) in [(b'm', merchant), (b'-', counter)] {
+                    text.push(prefix);
+                    text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+                }
+            }
             Self::Text(bytes) => {
-                let number = bytes.iter().fold(0, |number, &byte| number << 8 | u128::from(byte));
-                write!(formatter, "k_{number:030x}")
+                let mut padded_bytes = [0; 16];
+                padded_bytes[1..].copy_from_slice(&bytes);
+                text.resize(32, 0);
+                Uuid::from_bytes(padded_bytes).simple().encode_lower(&mut text);
+                text[..2].copy_from_slice(b"k_");
             }
         }
+        visit(str::from_utf8(&text).expect("a key is ASCII"))
+    }
+
+    pub fn append_text(&self, output: &mut String) {
+        self.visit_text(|text| output.push_str(text));
+    }
+
+    pub fn matches_text(&self, other_text: &str) -> bool {
+        self.visit_text(|text| text == other_text)
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.visit_text(|text| formatter.write_str(text))
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Plan {
     pub start_time: Duration,
     pub duration: Duration,
     pub generator_count: u64,
+    /// Multiplies the 0.5 lookups per write.
+    pub lookup_factor: f64,
 }
 
 /// Separates the random sequences that derive from one seed.

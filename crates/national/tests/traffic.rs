@@ -17,6 +17,7 @@ const PLAN: Plan = Plan {
     start_time: Duration::from_secs(1_800_000_000),
     duration: Duration::from_secs(180),
     generator_count: 3,
+    lookup_factor: 1.0,
 };
 
 #[derive(Default)]
@@ -224,4 +225,16 @@ fn seed_determines_the_requests() {
         requests
     };
     assert!(list_requests(2) == list_requests(2) && list_requests(2) != list_requests(3));
+}
+
+#[test]
+fn lookup_factor_scales_only_the_lookups() {
+    let duration = Duration::from_secs(20);
+    let plan = Plan { account_count: 100_000, duration, lookup_factor: 10.0, ..PLAN };
+    let report = run_serial_model(plan, |_, _| {});
+    let base_report = run_serial_model(Plan { lookup_factor: 1.0, ..plan }, |_, _| {});
+    let lookup_ratio = report.lookup_count as f64 / base_report.lookup_count as f64;
+    let write_ratio = report.count_writes() as f64 / base_report.count_writes() as f64;
+    assert!((9.7..10.3).contains(&lookup_ratio), "{lookup_ratio}");
+    assert!((0.97..1.03).contains(&write_ratio), "{write_ratio}");
 }

@@ -21,14 +21,24 @@ use crate::BenchError;
 use crate::arguments::HttpOptions;
 
 /// Applies after a failed connection, and to a response without `Retry-After`.
-const DEFAULT_RETRY_DELAY: Duration = Duration::from_millis(20);
+pub const DEFAULT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 type Sender = SendRequest<Full<Bytes>>;
-type ConnectionError = Box<dyn Error + Send + Sync>;
+pub type ConnectionError = Box<dyn Error + Send + Sync>;
+
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+#[derive(Clone, Copy)]
+pub enum Protocol {
+    Http1,
+    Http2,
+}
 
 pub struct HttpTargets {
     urls: Vec<Uri>,
-    authorization: HeaderValue,
+    pub(super) authorization: HeaderValue,
     tls: TlsConnector,
 }
 
@@ -49,6 +59,33 @@ impl HttpTargets {
         let tls = create_https_connector(credentials)
             .map_err(|error| BenchError::Http(error.to_string()))?;
         Ok(Self { urls: options.http_url.clone(), authorization, tls })
+    }
+
+    /// Any `url_index` is valid: the URLs repeat.
+    pub(super) fn get_url(&self, url_index: usize) -> &Uri {
+        &self.urls[url_index % self.urls.len()]
+    }
+
+    pub(super) async fn connect_stream(
+        &self,
+        url_index: usize,
+        protocol: Protocol,
+    ) -> Result<Box<dyn ByteStream>, ConnectionError> {
+        let url = self.get_url(url_index);
+        let is_https = url.scheme_str() == Some("https");
+        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+        let port = url.port_u16().unwrap_or(if is_https { 443 } else { 80 });
+        let stream = TcpStream::connect((host, port)).await?;
+        stream.set_nodelay(true)?;
+        if !is_https {
+            return Ok(Box::new(stream));
+        }
+        let name = match protocol {
+            Protocol::Http1 => "http/1.1",
+            Protocol::Http2 => "h2",
+        };
+        let tls = self.tls.with_alpn(vec![name.into()]);
+        Ok(Box::new(tls.connect(host.to_owned().try_into()?, stream).await?))
     }
 }
 
@@ -89,12 +126,8 @@ impl HttpConnection {
         let status = response.status();
         if status == StatusCode::OK {
             Ok(Attempt::Succeeded(response.into_body()))
-        } else if status.is_server_error()
-            || matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
-        {
-            let header = response.headers().get(RETRY_AFTER);
-            let seconds = header.and_then(|value| value.to_str().ok()?.parse().ok());
-            Ok(Attempt::RetryAfter(seconds.map_or(DEFAULT_RETRY_DELAY, Duration::from_secs)))
+        } else if let Some(delay) = find_retry_delay(&response) {
+            Ok(Attempt::RetryAfter(delay))
         } else {
             let body = String::from_utf8_lossy(response.body());
             Err(BenchError::Http(format!("{} returned {status}: {body}", self.get_url())))
@@ -128,27 +161,25 @@ impl HttpConnection {
     }
 
     async fn connect_sender(&self) -> Result<Sender, ConnectionError> {
-        let url = self.get_url();
-        let is_https = url.scheme_str() == Some("https");
-        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
-        let port = url.port_u16().unwrap_or(if is_https { 443 } else { 80 });
-        let stream = TcpStream::connect((host, port)).await?;
-        stream.set_nodelay(true)?;
-        if !is_https {
-            return start_protocol(stream).await;
-        }
-        start_protocol(self.targets.tls.connect(host.to_owned().try_into()?, stream).await?).await
+        let stream = self.targets.connect_stream(self.url_index, Protocol::Http1).await?;
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(sender)
     }
 
     fn get_url(&self) -> &Uri {
-        &self.targets.urls[self.url_index % self.targets.urls.len()]
+        self.targets.get_url(self.url_index)
     }
 }
 
-async fn start_protocol(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> Result<Sender, ConnectionError> {
-    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(connection);
-    Ok(sender)
+/// Returns `None` if the status of `response` is final.
+pub fn find_retry_delay(response: &Response<Bytes>) -> Option<Duration> {
+    let status = response.status();
+    let is_transient = status.is_server_error()
+        || matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
+    is_transient.then(|| {
+        let header = response.headers().get(RETRY_AFTER);
+        let seconds = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        seconds.map_or(DEFAULT_RETRY_DELAY, Duration::from_secs)
+    })
 }

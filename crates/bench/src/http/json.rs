@@ -70,7 +70,7 @@ fn append_amount(json: &mut String, amount: u64, asset: AssetId) {
 }
 
 #[inline]
-fn append_number(text: &mut String, prefix: &str, number: impl itoa::Integer) {
+pub fn append_number(text: &mut String, prefix: &str, number: impl itoa::Integer) {
     text.push_str(prefix);
     text.push_str(itoa::Buffer::new().format(number));
 }
@@ -84,7 +84,7 @@ pub fn format_read_path(ids: &[AccountId], min_block: BlockNumber) -> String {
 }
 
 /// A value in a JSON string.
-struct Quoted<T>(T);
+pub struct Quoted<T>(pub T);
 
 impl<'de, T: FromStr<Err: Display>> Deserialize<'de> for Quoted<T> {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
@@ -226,7 +226,7 @@ fn convert_account(response: &AccountResponse) -> Account {
 }
 
 /// Validating the whole body once is faster than the parser's validation of each string.
-fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, BenchError> {
+pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, BenchError> {
     let convert_error =
         |error: &dyn Display| BenchError::Http(format!("malformed response: {error}"));
     let text = str::from_utf8(body).map_err(|error| convert_error(&error))?;

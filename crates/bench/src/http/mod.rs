@@ -2,6 +2,7 @@
 
 mod connection;
 mod json;
+mod multiplexed;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,11 +17,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::connection::HttpTargets;
 use self::connection::{Attempt, HttpConnection};
+pub use self::json::{Quoted, append_number, parse_body};
+pub use self::multiplexed::{ApiRequest, MultiplexedConnection};
 use crate::BenchError;
 use crate::assignment::ClientRange;
 
 /// Per thread. Stays below the servers' accept backlog.
-const CONCURRENT_CONNECT_COUNT: usize = 16;
+pub const CONCURRENT_CONNECT_COUNT: usize = 16;
 
 pub struct HttpPool {
     /// First in, first out, so that every connection carries traffic.

@@ -4,35 +4,35 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, try_join_all};
-use futures_util::stream::{BoxStream, FuturesUnordered, SelectAll};
+use futures_util::stream::{FuturesUnordered, SelectAll};
 use futures_util::{FutureExt, StreamExt, stream};
-use mergeledger_client::{Consistency, SubmitResult};
-use mergeledger_national::{Attempt, Generator, Plan, Read, Request, Write, WriteKind};
-use mergeledger_types::{
-    AccountId, BlockNumber, OperationTable, Outcome, PaymentId, RefusalReason,
-};
+use mergeledger_national::{Attempt, Generator, Key, Plan, Request, Write, WriteKind};
+use mergeledger_types::{BlockNumber, Outcome, PaymentId, RefusalReason};
 use tokio::time::MissedTickBehavior;
 
 use super::convert_to_micros;
-use super::operations::{convert_key, convert_outcome, convert_write};
+use super::http_caller::HttpCaller;
+use super::operations::{convert_outcome, convert_write};
+use super::outbox::{Batch, Outbox};
+use super::transport::{ReadResult, Transport, WriteBatch, WriteEvent, WriteEvents};
 use crate::BenchError;
 use crate::cpu_usage::measure_thread;
 use crate::driver::{StepResult, TICK_INTERVAL};
 use crate::measurements::RequestKind;
-use crate::session::{Session, convert_result, select_operations};
-use crate::worker::Worker;
+use crate::session::Session;
 
 /// A caller with more writes in flight than it sends in this time drops further ones as unsent.
 const MAX_BACKLOG_SECONDS: f64 = 10.0;
-/// Reads above this many outstanding calls per caller count as failed.
+/// Reads above this many outstanding calls per client or HTTP caller count as failed.
 const MAX_PENDING_READ_COUNT: usize = 1024;
 /// Lets results through during a backlog.
 const MAX_REQUEST_COUNT_PER_TICK: usize = 1 << 14;
 
-/// One client, and the generator whose requests it sends.
+/// One generator, and the client and HTTP callers that send its requests.
 pub struct Caller {
-    pub(super) session: Session,
+    session: Session,
     pub(super) generator: Generator,
+    outbox: Outbox,
     plan: Plan,
     result: StepResult,
     /// The end of the warm-up.
@@ -40,38 +40,13 @@ pub struct Caller {
     pending_write_count: usize,
 }
 
-/// The writes of one tick, each with its scheduled time.
-#[derive(Default)]
-struct Batch {
-    writes: Vec<(Duration, Write)>,
-    operations: OperationTable,
-}
-
-enum BatchEvent {
-    Results(Vec<(u32, SubmitResult)>),
-    /// The outcomes of resent writes, whose first result was unknown.
-    Resolutions(Vec<(usize, Outcome)>),
-}
-
-type BatchEvents = BoxStream<'static, (Arc<Batch>, Result<BatchEvent, BenchError>)>;
-
-/// The reads of one kind and tick.
-struct ReadBatch<T> {
-    keys: Vec<T>,
-    scheduled_times: Vec<Duration>,
-}
-
-struct ReadResult {
-    kind: RequestKind,
-    scheduled_times: Vec<Duration>,
-    /// The inner error is a violation.
-    result: Option<Result<(), String>>,
-}
+/// The scheduled time and the kind of each item of a read.
+type ReadItems = Vec<(Duration, RequestKind)>;
 
 #[derive(Default)]
 struct PendingRequests {
-    batches: SelectAll<BatchEvents>,
-    reads: FuturesUnordered<BoxFuture<'static, ReadResult>>,
+    batches: SelectAll<WriteEvents>,
+    reads: FuturesUnordered<BoxFuture<'static, (ReadItems, Result<ReadResult, BenchError>)>>,
 }
 
 /// Returns once every write has an outcome.
@@ -91,30 +66,22 @@ pub async fn drive_callers(
     Ok(merged)
 }
 
-impl<T> ReadBatch<T> {
-    const EMPTY: Self = Self { keys: Vec::new(), scheduled_times: Vec::new() };
-
-    fn push_read(&mut self, scheduled_time: Duration, key: T) {
-        self.keys.push(key);
-        self.scheduled_times.push(scheduled_time);
-    }
-}
-
 impl Caller {
-    pub(super) fn create_all(worker: &Worker, plan: Plan) -> impl Iterator<Item = Self> {
-        worker.clients.indices.clone().zip(&worker.callers).map(move |(index, caller)| {
-            let crate::caller::Caller::Native(client) = caller else {
-                unreachable!("the arguments rule out national over HTTP")
-            };
-            Self {
-                session: Session { client: client.clone(), history: None },
-                generator: Generator::new(plan, index),
-                plan,
-                result: StepResult::default(),
-                measurement_start: Duration::ZERO,
-                pending_write_count: 0,
-            }
-        })
+    pub(super) fn new(
+        plan: Plan,
+        generator_index: u64,
+        session: Session,
+        http_callers: Vec<HttpCaller>,
+    ) -> Self {
+        Self {
+            outbox: Outbox::new(plan.seed ^ generator_index, session.client.clone(), http_callers),
+            session,
+            generator: Generator::new(plan, generator_index),
+            plan,
+            result: StepResult::default(),
+            measurement_start: Duration::ZERO,
+            pending_write_count: 0,
+        }
     }
 
     async fn send_traffic(mut self, start_time: Instant) -> Result<StepResult, BenchError> {
@@ -126,79 +93,80 @@ impl Caller {
             tokio::select! {
                 _ = ticks.tick(), if is_sending => {
                     let now = start_time.elapsed();
-                    is_sending = self.send_due_requests(now, &mut pending) || now < self.plan.duration;
+                    is_sending = self.queue_due_requests(now) || now < self.plan.duration;
+                    self.send_due_batches(is_sending.then(|| now + TICK_INTERVAL), &mut pending);
                 }
                 Some((batch, event)) = pending.batches.next() => {
-                    self.record_batch_event(start_time.elapsed(), batch, event?, &mut pending)?;
+                    self.record_batch_event(start_time.elapsed(), batch, event?, &mut pending);
                 }
-                Some(read) = pending.reads.next() => self.record_reads(start_time.elapsed(), read),
+                Some((items, result)) = pending.reads.next() => {
+                    self.record_reads(start_time.elapsed(), items, result?);
+                }
                 else => break,
             }
         }
         let measurements = &mut self.result.measurements;
         measurements.close_commit_gap(convert_to_micros(self.plan.duration));
-        measurements.send_count =
+        measurements.send_count +=
             self.session.client.get_statistics().sent_operation_count - previous_send_count;
         Ok(self.result)
     }
 
     /// Returns whether further requests may be due.
-    fn send_due_requests(&mut self, now: Duration, pending: &mut PendingRequests) -> bool {
+    fn queue_due_requests(&mut self, now: Duration) -> bool {
         let max_write_count = MAX_BACKLOG_SECONDS * self.plan.get_generator_rate();
-        let (mut batch, mut balances) = (Batch::default(), ReadBatch::EMPTY);
-        let (mut recent_lookups, mut other_lookups) = (ReadBatch::EMPTY, ReadBatch::EMPTY);
-        let (mut request_count, mut min_block) = (0, 0);
+        let mut request_count = 0;
         while request_count < MAX_REQUEST_COUNT_PER_TICK
             && let Some((time, request)) = self.generator.poll_request(now)
         {
             request_count += 1;
-            match request {
+            match &request {
                 Request::Write(_) if self.pending_write_count as f64 > max_write_count => {
                     self.result.measurements.unsent_count += 1;
+                    continue;
                 }
                 // It may repeat an unsent write, and would then be a payment of its own.
                 Request::Write(Write { attempt: Attempt::Repeat, .. })
-                    if self.result.measurements.unsent_count > 0 => {}
-                Request::Write(write) => {
-                    self.count_submission(time, &write);
-                    batch.operations.push_operation(convert_write(&write));
-                    batch.writes.push((time, write));
+                    if self.result.measurements.unsent_count > 0 =>
+                {
+                    continue;
                 }
-                Request::Read(Read::Balance { account, min_block: block }) => {
-                    min_block = min_block.max(block.unwrap_or(0));
-                    balances.push_read(time, AccountId(account.0));
+                Request::Write(write) => self.count_submission(time, write),
+                Request::Read(_) => {}
+            }
+            self.outbox.push_request(time, request);
+        }
+        request_count == MAX_REQUEST_COUNT_PER_TICK
+    }
+
+    fn send_due_batches(&mut self, next_time: Option<Duration>, pending: &mut PendingRequests) {
+        for (transport, batch) in self.outbox.take_due_batches(next_time) {
+            match (batch, &transport) {
+                (Batch::Writes(writes), _) => {
+                    // The Rust client counts its own.
+                    if let Transport::Http(..) = transport {
+                        self.result.measurements.send_count += writes.len() as u64;
+                    }
+                    pending.batches.push(transport.submit_writes(writes));
                 }
-                Request::Read(Read::Lookup { key, is_recent }) => {
-                    let lookups = if is_recent { &mut recent_lookups } else { &mut other_lookups };
-                    lookups.push_read(time, convert_key(key));
+                (Batch::Balances(reads), _) => {
+                    let min_block = reads.iter().map(|(_, (_, block))| *block).max();
+                    let (items, ids) = (reads.into_iter())
+                        .map(|(time, (id, _))| ((time, RequestKind::BalanceRead), id))
+                        .unzip();
+                    let read = transport.read_balances(ids, BlockNumber(min_block.unwrap_or(0)));
+                    self.start_read(items, read, pending);
+                }
+                (Batch::Lookups(lookups), Transport::Native(_)) => {
+                    let (recent, other) = lookups.into_iter().partition(|(_, lookup)| lookup.1);
+                    self.start_lookup(transport.clone(), recent, pending);
+                    self.start_lookup(transport, other, pending);
+                }
+                (Batch::Lookups(lookups), Transport::Http(..)) => {
+                    self.start_lookup(transport, lookups, pending);
                 }
             }
         }
-        self.submit_batch(batch, pending);
-        let (client, min_block) = (self.session.client.clone(), BlockNumber(min_block));
-        self.start_reads(RequestKind::BalanceRead, balances, pending, async move |ids| {
-            let reads = client.read_accounts_independently(&ids, Consistency::AtLeast(min_block));
-            let stale_block = reads.await.ok()?.iter().map(|read| read.block).min();
-            Some(stale_block.filter(|&block| block < min_block).map_or(Ok(()), |block| {
-                Err(format!("a read with the minimum block {min_block} returned block {block}"))
-            }))
-        });
-        for (kind, lookups) in
-            [(RequestKind::RecentLookup, recent_lookups), (RequestKind::OtherLookup, other_lookups)]
-        {
-            let client = self.session.client.clone();
-            self.start_reads(kind, lookups, pending, async move |ids| {
-                let records = client.find_payments(&ids, Consistency::Session).await.ok()?;
-                let mut found_ids = ids
-                    .iter()
-                    .zip(records)
-                    .filter_map(|(&id, record)| record.map(|record| (id, record.operation.id)));
-                Some(found_ids.find(|ids| ids.0 != ids.1).map_or(Ok(()), |(id, found_id)| {
-                    Err(format!("the lookup of {id} returned {found_id}"))
-                }))
-            });
-        }
-        request_count == MAX_REQUEST_COUNT_PER_TICK
     }
 
     fn count_submission(&mut self, scheduled_time: Duration, write: &Write) {
@@ -213,61 +181,61 @@ impl Caller {
         }
     }
 
-    fn submit_batch(&self, batch: Batch, pending: &mut PendingRequests) {
-        if batch.writes.is_empty() {
-            return;
-        }
-        let results = self.session.client.submit_streaming(batch.operations.clone());
-        let events = stream::unfold((Arc::new(batch), results), async |(batch, mut results)| {
-            let event = BatchEvent::Results(results.next_results().await?);
-            Some(((batch.clone(), Ok(event)), (batch, results)))
-        });
-        pending.batches.push(events.boxed());
-    }
-
-    fn start_reads<T, F: Future<Output = Option<Result<(), String>>> + Send + 'static>(
+    fn start_lookup(
         &mut self,
-        kind: RequestKind,
-        ReadBatch { keys, scheduled_times }: ReadBatch<T>,
+        transport: Transport,
+        lookups: Vec<(Duration, (Key, bool))>,
         pending: &mut PendingRequests,
-        read: impl FnOnce(Vec<T>) -> F,
     ) {
-        if pending.reads.len() >= MAX_PENDING_READ_COUNT {
-            self.result.measurements.failed_read_count += keys.len() as u64;
-        } else if !keys.is_empty() {
-            let result = read(keys).map(move |result| ReadResult { kind, scheduled_times, result });
-            pending.reads.push(result.boxed());
+        let split_lookup = |(time, (key, is_recent))| {
+            let kind = if is_recent { RequestKind::RecentLookup } else { RequestKind::OtherLookup };
+            ((time, kind), key)
+        };
+        let (items, keys) = lookups.into_iter().map(split_lookup).unzip();
+        self.start_read(items, transport.look_up_payments(keys), pending);
+    }
+
+    fn start_read(
+        &mut self,
+        items: ReadItems,
+        read: impl Future<Output = Result<ReadResult, BenchError>> + Send + 'static,
+        pending: &mut PendingRequests,
+    ) {
+        if pending.reads.len() >= MAX_PENDING_READ_COUNT * self.outbox.count_callers() {
+            self.result.measurements.failed_read_count += items.len() as u64;
+        } else if !items.is_empty() {
+            pending.reads.push(read.map(|result| (items, result)).boxed());
         }
     }
 
-    fn record_reads(&mut self, now: Duration, read: ReadResult) {
+    fn record_reads(&mut self, now: Duration, items: ReadItems, result: ReadResult) {
         let StepResult { measurements, totals } = &mut self.result;
-        let Some(result) = read.result else {
-            measurements.failed_read_count += read.scheduled_times.len() as u64;
-            return;
-        };
-        result.unwrap_or_else(|message| totals.violations.add_violation(message));
-        for time in read.scheduled_times.into_iter().filter(|&time| time >= self.measurement_start)
-        {
-            let (time, now) = (convert_to_micros(time), convert_to_micros(now));
+        match result {
+            ReadResult::Failed => return measurements.failed_read_count += items.len() as u64,
+            ReadResult::Violation(message) => totals.violations.add_violation(message),
+            ReadResult::Answered => {}
+        }
+        let now = convert_to_micros(now);
+        for (time, kind) in items.into_iter().filter(|item| item.0 >= self.measurement_start) {
+            let time = convert_to_micros(time);
             measurements.record_reads(time, now, 1);
-            measurements.record_request(read.kind, now - time, None);
+            measurements.record_request(kind, now - time, None);
         }
     }
 
     fn record_batch_event(
         &mut self,
         now: Duration,
-        batch: Arc<Batch>,
-        event: BatchEvent,
+        batch: Arc<WriteBatch>,
+        event: WriteEvent,
         pending: &mut PendingRequests,
-    ) -> Result<(), BenchError> {
+    ) {
         let outcomes = match event {
-            BatchEvent::Resolutions(outcomes) => outcomes,
-            BatchEvent::Results(results) => {
-                let (mut outcomes, mut unknown_indices) = (Vec::new(), Vec::new());
-                for (index, result) in results {
-                    let (index, outcome) = (index as usize, convert_result(&result)?);
+            WriteEvent::Resolutions(outcomes) => outcomes,
+            WriteEvent::Results(results) => {
+                let (mut outcomes, mut unknown_indices) =
+                    (Vec::with_capacity(results.len()), Vec::new());
+                for (index, outcome) in results {
                     self.measure_result(now, &batch.writes[index], outcome);
                     match outcome {
                         Some(outcome) => outcomes.push((index, outcome)),
@@ -280,22 +248,27 @@ impl Caller {
         };
         self.pending_write_count -= outcomes.len();
         for (index, outcome) in outcomes {
-            let id = batch.operations.get_rows()[index].id;
-            self.record_outcome(now, &batch.writes[index].1, id, outcome);
+            self.record_outcome(now, &batch.writes[index].1, batch.ids[index], outcome);
         }
-        Ok(())
     }
 
-    fn resend_writes(&self, batch: Arc<Batch>, indices: Vec<usize>, pending: &mut PendingRequests) {
+    /// Uses the Rust client, whichever transport had the first attempt.
+    fn resend_writes(
+        &self,
+        batch: Arc<WriteBatch>,
+        indices: Vec<usize>,
+        pending: &mut PendingRequests,
+    ) {
         if indices.is_empty() {
             return;
         }
         let session = self.session.clone();
         let resolution = async move {
-            let operations = select_operations(&batch.operations, &indices);
+            let operations =
+                indices.iter().map(|&index| convert_write(&batch.writes[index].1)).collect();
             let outcomes = session.decide_operations(&operations).await;
             let outcomes = outcomes.map(|outcomes| indices.into_iter().zip(outcomes).collect());
-            (batch, outcomes.map(BatchEvent::Resolutions))
+            (batch, outcomes.map(WriteEvent::Resolutions))
         };
         pending.batches.push(stream::once(resolution).boxed());
     }

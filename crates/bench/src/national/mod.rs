@@ -1,14 +1,18 @@
-//! The `national` workload: the traffic of `mergeledger-national`, sent through the Rust client.
+//! The `national` workload: the traffic of `mergeledger-national`, sent through Rust clients and HTTP.
 //!
 //! A step creates its own accounts and opening holds (`setup`). Each client then sends one
-//! generator's requests (`driver`), while generator 0 reads the whole feed (`consumer`) and replays
+//! generator's requests (`driver`, `outbox`, `transport`), while generator 0 reads the whole feed (`consumer`) and replays
 //! it against the ledger's rules (`replay`).
 
 mod consumer;
 mod driver;
+mod http_caller;
+mod json;
 mod operations;
+mod outbox;
 mod replay;
 mod setup;
+mod transport;
 
 use std::time::Duration;
 
@@ -31,6 +35,7 @@ pub fn create_traffic_plan(plan: &StepPlan, client_count: u64) -> Plan {
         start_time: plan.start_time,
         duration: plan.warmup + plan.duration,
         generator_count: client_count,
+        lookup_factor: plan.workload.lookup_factor.unwrap_or(1).into(),
     }
 }
 
@@ -43,6 +48,7 @@ pub fn compute_serial_share(plan: Plan) -> f64 {
     let plan = Plan {
         account_count: (plan.account_count as f64 / divisor).round() as u64,
         writes_per_second: plan.writes_per_second / divisor,
+        lookup_factor: 1.0,
         ..plan
     };
     run_serial_model(plan, |_, _| {}).compute_committed_share()

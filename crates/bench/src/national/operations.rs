@@ -16,7 +16,7 @@ use crate::accounts::ASSET;
 pub fn convert_key(key: traffic::Key) -> PaymentId {
     match key {
         traffic::Key::Uuid(uuid) => PaymentId(uuid.as_u128()),
-        _ => OperationId::derive_payment_id(&key.to_string()).expect("a key has a valid length"),
+        _ => key.visit_text(OperationId::derive_payment_id).expect("a key has a valid length"),
     }
 }
 

@@ -9,12 +9,17 @@ use mergeledger_national::{Plan, Population};
 use mergeledger_types::{Body, Operation, OperationTable};
 
 use super::Caller;
+use super::http_caller::HttpCaller;
 use super::operations::{convert_account, convert_write};
 use crate::BenchError;
+use crate::assignment::ClientRange;
+use crate::http::{CONCURRENT_CONNECT_COUNT, HttpTargets};
 use crate::ids::IdGenerator;
 use crate::session::Session;
 use crate::worker::Worker;
 
+/// Over all generators. Each generator has at least one.
+const HTTP_CALLER_COUNT: u64 = 500;
 const CHUNK_OPERATION_COUNT: usize = 1 << 14;
 /// Over all threads, to keep about a million operations in flight.
 const CONCURRENT_CHUNK_COUNT: f64 = 64.0;
@@ -82,11 +87,25 @@ async fn create_accounts(
 pub async fn place_opening_holds(
     worker: Arc<Worker>,
     plan: Plan,
+    http_targets: Option<Arc<HttpTargets>>,
 ) -> Result<Vec<Caller>, BenchError> {
     let concurrency = (CONCURRENT_CHUNK_COUNT / plan.generator_count as f64).ceil() as usize;
-    let prepare_caller = async |mut caller: Caller| {
+    let prepare_caller = async |(index, caller): (u64, &crate::caller::Caller)| {
+        let crate::caller::Caller::Native(client) = caller else {
+            unreachable!("the workers of national have only Rust clients")
+        };
+        let session = Session { client: client.clone(), history: None };
+        let mut http_callers = Vec::new();
+        if let Some(targets) = &http_targets {
+            let generator = ClientRange { indices: index..index + 1, ..worker.clients };
+            let indices = generator.get_subrange(0..HTTP_CALLER_COUNT.max(plan.generator_count));
+            let block = worker.session.get_newest_block();
+            let connect = |index| HttpCaller::connect(targets.clone(), index as usize, block);
+            let connections = stream::iter(indices).map(connect);
+            http_callers = connections.buffered(CONCURRENT_CONNECT_COUNT).try_collect().await?;
+        }
+        let mut caller = Caller::new(plan, index, session.clone(), http_callers);
         let holds = caller.generator.create_opening_holds();
-        let session = caller.session.clone();
         let chunk_starts = (0..holds.len()).step_by(CHUNK_OPERATION_COUNT);
         let place_chunk = |first_index: usize| {
             let (session, holds) = (&session, &holds[first_index..]);
@@ -107,5 +126,6 @@ pub async fn place_opening_holds(
         drop(chunks);
         Ok(caller)
     };
-    futures_util::future::try_join_all(Caller::create_all(&worker, plan).map(prepare_caller)).await
+    let callers = worker.clients.indices.clone().zip(&worker.callers);
+    futures_util::future::try_join_all(callers.map(prepare_caller)).await
 }

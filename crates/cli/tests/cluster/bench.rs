@@ -4,17 +4,17 @@ use serde_json::Value;
 
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, parse_output};
 
-fn get_http_arguments(cluster: &TestCluster) -> String {
+fn get_http_urls(cluster: &TestCluster) -> String {
     let nodes = cluster.read_manifest()["nodes"].take();
     let urls = nodes.as_array().unwrap().iter().map(|node| node["http_url"].as_str().unwrap());
-    let urls = urls.collect::<Vec<_>>().join(",");
-    format!("bench --accounts 1k --rate 5k --duration 600ms --http-url {urls}")
+    urls.collect::<Vec<_>>().join(",")
 }
 
 #[test]
 fn http_runs_pass_their_verification_and_the_checker() {
     let cluster = TestCluster::start("--shards 6 --workers 2");
-    let arguments = get_http_arguments(&cluster);
+    let urls = get_http_urls(&cluster);
+    let arguments = format!("bench --accounts 1k --rate 5k --duration 600ms --http-url {urls}");
     let Value::String(token) = cluster.read_manifest()["token"].take() else { panic!() };
     for workload in ["contended", "checkout"] {
         let report = cluster.run_json(&format!(
@@ -62,4 +62,22 @@ fn national_run_of_two_generators_is_verified_and_commits_the_serial_share() {
     let [actual, serial] =
         ["committed_share", "serial_committed_share"].map(|name| report[name].as_f64().unwrap());
     assert!((actual - serial).abs() <= 0.005, "{report}");
+}
+
+#[test]
+fn national_run_with_http_callers_and_more_lookups_is_verified() {
+    let cluster = TestCluster::start("--shards 6 --workers 2");
+    let Value::String(token) = cluster.read_manifest()["token"].take() else { panic!() };
+    let arguments = format!(
+        "bench --workload national --accounts 10k --rate 1k --duration 4s --lookup-factor 3 \
+         --http-url {}",
+        get_http_urls(&cluster)
+    );
+    let report = cluster.run_json(&format!("{arguments} --token {token}"));
+    assert_eq!(report["violations"], 0, "{report}");
+    assert!(report["sends_per_payment"].as_f64() >= Some(1.0), "{report}");
+    let get_count = |kind: &str| report["kinds"][kind]["count"].as_u64().unwrap();
+    assert!(get_count("recent_lookup") > 3 * get_count("merchant_payment"), "{report}");
+    let output = cluster.run_command(&format!("{arguments} --token wrong"));
+    assert!(!output.status.success() && get_stderr(&output).contains("401"), "{output:?}");
 }
