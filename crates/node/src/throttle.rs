@@ -1,6 +1,7 @@
 //! Limits snapshot traffic to what the node can spare, so that payments keep their latency.
 //!
-//! The rate halves after an interval in which execution was slow, and otherwise grows steadily.
+//! The rate doubles until execution is slow. Then it halves after each such interval, and otherwise
+//! grows slowly. It has no maximum, because only a rate that the links and disks carry grows.
 //! It stays well above the rate of the log, so that a transfer ends also at full load.
 
 use std::time::Duration;
@@ -12,15 +13,18 @@ const INTERVAL: Duration = Duration::from_millis(200);
 /// The minimum rate, as a multiple of the log's. History grows about as fast as the log.
 const MIN_LOG_RATE_FACTOR: u64 = 4;
 const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
-const MAX_BYTES_PER_SECOND: u64 = 256 << 20;
-/// The rate grows by this much in each second.
-const GROWTH_BYTES_PER_SECOND: u64 = 4 << 20;
+/// After slow execution, an interval adds this fraction, so a halved rate returns in about 4.5 s.
+const GROWTH_DIVISOR: u64 = 32;
 
 pub(crate) struct SnapshotThrottle {
     bytes_per_second: u64,
     /// Negative after a chunk that exceeded the interval's share.
     available_bytes: i64,
+    /// What the current interval started with.
+    interval_bytes: i64,
     is_execution_slow: bool,
+    /// No interval of the current transfers was slow.
+    is_slow_start: bool,
     /// The total that the log had written when the interval started.
     log_bytes: u64,
     next_interval_time: MonotonicTime,
@@ -31,7 +35,9 @@ impl Default for SnapshotThrottle {
         Self {
             bytes_per_second: MIN_BYTES_PER_SECOND,
             available_bytes: 0,
+            interval_bytes: 0,
             is_execution_slow: false,
+            is_slow_start: true,
             log_bytes: 0,
             next_interval_time: MonotonicTime::default(),
         }
@@ -61,16 +67,21 @@ impl SnapshotThrottle {
             |rate: u64| (u128::from(rate) * INTERVAL.as_micros() / 1_000_000) as u64;
         if std::mem::take(&mut self.is_execution_slow) {
             self.bytes_per_second /= 2;
+            self.is_slow_start = false;
         } else if !self.is_open() {
-            // Only a rate that is used up grows, so a transfer never starts at full speed.
-            self.bytes_per_second += scale_to_interval(GROWTH_BYTES_PER_SECOND);
+            self.bytes_per_second +=
+                self.bytes_per_second / if self.is_slow_start { 1 } else { GROWTH_DIVISOR };
+        } else if self.available_bytes == self.interval_bytes {
+            // An unused rate decays, so a later transfer never starts at full speed.
+            self.bytes_per_second -= self.bytes_per_second / GROWTH_DIVISOR;
+            self.is_slow_start |= self.bytes_per_second <= MIN_BYTES_PER_SECOND;
         }
-        self.bytes_per_second =
-            self.bytes_per_second.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+        self.bytes_per_second = self.bytes_per_second.max(MIN_BYTES_PER_SECOND);
         let logged_bytes = log_bytes - std::mem::replace(&mut self.log_bytes, log_bytes);
         let interval_bytes =
             scale_to_interval(self.bytes_per_second).max(MIN_LOG_RATE_FACTOR * logged_bytes);
         self.available_bytes = self.available_bytes.min(0) + interval_bytes as i64;
+        self.interval_bytes = self.available_bytes;
     }
 }
 
@@ -101,12 +112,50 @@ mod tests {
         chunk_count
     }
 
+    /// Returns the MiB of each interval, for a transfer whose link carries `link_mib` in one.
+    fn list_interval_mib(
+        throttle: &mut SnapshotThrottle,
+        link_mib: usize,
+        count: usize,
+    ) -> Vec<usize> {
+        let run_interval = |_| {
+            throttle.start_due_interval(throttle.next_interval_time, throttle.log_bytes);
+            let chunks = (0..link_mib).take_while(|_| {
+                let is_open = throttle.is_open();
+                throttle.record_chunk(usize::from(is_open) << 20);
+                is_open
+            });
+            chunks.count()
+        };
+        (0..count).map(run_interval).collect()
+    }
+
     #[test]
-    fn rate_grows_while_execution_is_fast_and_falls_to_the_minimum_when_it_is_slow() {
+    fn rate_reaches_the_link_within_two_seconds_and_stops_growing_there() {
         let mut throttle = SnapshotThrottle::default();
+        assert_eq!(list_interval_mib(&mut throttle, 200, 50)[9..], [200; 41]);
+        assert!(throttle.bytes_per_second <= 2000 << 20, "{}", throttle.bytes_per_second);
+    }
+
+    #[test]
+    fn slow_execution_halves_the_rate_and_ends_the_doubling() {
+        let mut throttle = SnapshotThrottle::default();
+        assert_eq!(list_interval_mib(&mut throttle, usize::MAX, 8)[7], 102);
+        throttle.record_slow_execution();
+        let interval_mib = list_interval_mib(&mut throttle, usize::MAX, 24);
+        assert_eq!([0, 1, 23].map(|index| interval_mib[index] / 10), [5, 5, 10]);
+        transfer_greedily(&mut throttle, true, 0);
         assert!((40..=41).contains(&transfer_greedily(&mut throttle, true, 0)));
-        assert!((230..=250).contains(&transfer_greedily(&mut throttle, false, 0)));
-        assert!((40..=50).contains(&transfer_greedily(&mut throttle, true, 0)));
+    }
+
+    #[test]
+    fn later_transfer_starts_at_the_minimum_and_doubles_again() {
+        let mut throttle = SnapshotThrottle::default();
+        let expected = list_interval_mib(&mut throttle, 200, 9).iter().sum::<usize>();
+        throttle.record_slow_execution();
+        list_interval_mib(&mut throttle, 0, 200);
+        let actual = list_interval_mib(&mut throttle, 200, 9).iter().sum::<usize>();
+        assert!(actual.abs_diff(expected) <= 2, "{actual} MiB instead of {expected}");
     }
 
     #[test]

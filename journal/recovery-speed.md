@@ -1,0 +1,25 @@
+# How fast a node copies a snapshot
+
+**Problem.** An emptied node took 27.5 s for 2.4 GiB beside a light load. Its throttle started at 4 MiB/s, gained 4 MiB/s per second, and ended at 256 MiB/s.
+So the time followed from the constants, whatever the links and disks could carry: over an hour for 1 TB.
+
+**Change.** The rate doubles in every 200 ms in which it is used up, until a block is slow. It then halves after each slow interval, and grows by a 32nd after any other.
+A rate that the transfer does not use up stops growing, which replaces the maximum. An unused one decays, so a later transfer starts low again.
+
+| Three two-core nodes, tmpfs, `peak` at 100,000/s, 60 snapshots, one run each on a busy machine | Ready after | p99; maximum |
+| --- | --- | --- |
+| Additive growth | 27.5 s | 258; 326 ms |
+| Doubling | 11.0 s | 258; 317 ms |
+
+## A wrong guess about the recovery's budget
+
+`test_commit_rate_recovers_after_repeated_stalls` failed in 1 of 8 runs on a busy machine, at 54% of the offered rate. That looked like the halved budget of a slow recovery.
+It was not: the node is ready after 5 to 6 s, which is when that budget would start. The three nodes share one core, the catch-up takes about half of it in those seconds,
+and the rest depends on whether the core is as fast as during the calibration.
+
+| Budget of a slow recovery | Mean rate over 15 s, % of the offered one | An emptied node at 90% of capacity: ready after; rate meanwhile |
+| --- | --- | --- |
+| Half of the capacity | 75, 82, 70, 75, 103, 112 | 38 s; 70% |
+| Four fifths | 60, 70, 80, 59, 117, 91 | 51 s; 91% |
+
+Four fifths gave that test nothing, so the budget is unchanged.
