@@ -17,6 +17,8 @@ The scrub reads only history, so without a request a corrupt checkpoint was neve
 **Cost.** `backup create` takes time in proportion to the archive, at 24 MiB/s per core of the leader. The restorable block of `status` does not rise meanwhile, so
 `MergeledgerBackupOutdated` can fire. A change of the leader starts the pass again. The leader reads one checkpoint per shard and hour.
 
+Since 0.5.0 a request [reads only the newest 64 MiB again](backup-audit.md#corruption-that-changes-no-listing), and older history is left to the scrub.
+
 **What remains.** `status` learns of such corruption only from the next read: an audit's, `backup verify`'s or the scrub's.
 Since 0.5.0, `status` states the age of that read, and [the scrub](scrub.md#rates-and-the-verification-age) bounds it. The delay itself is a stated limit.
 

@@ -1,6 +1,6 @@
 //! Finds the first break in one shard's chain, and reads only the object versions that no node has verified.
 //!
-//! Corruption that changes no listing is found by reading old objects again, for each requested backup.
+//! Corruption that changes no listing is found by the scrub. A requested backup reads only the newest objects again.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +17,8 @@ use crate::repairs::RepairObject;
 
 /// Bounds the directories that are read again after one object has changed.
 const MAX_SPAN_LINK_COUNT: u32 = 256;
+/// What the requests for a smaller object count as.
+const MIN_OBJECT_COST_BYTES: u64 = 64 << 10;
 
 /// Consecutive links that were intact. They still are while their listing has the same digest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -119,21 +121,36 @@ impl<'a> ChainAudit<'a> {
         Ok(None)
     }
 
-    /// Reads whole links until the end of `spans`, or a corrupt one.
+    /// Reads the newest links whole, about `max_bytes` of them, until the end of `spans` or a corrupt one.
     /// Returns whether it has found one, which [`Self::find_break`] then reports until it is intact.
-    pub fn reread_links(&self, spans: &mut [Span]) -> anyhow::Result<bool> {
-        let mut cursor = ChainCursor::default();
+    pub fn reread_links(&self, spans: &mut [Span], max_bytes: u64) -> anyhow::Result<bool> {
+        let mut byte_count = 0;
+        let last_skipped = self.objects.iter().rfind(|(_, entry)| {
+            byte_count += entry.version.byte_count.max(MIN_OBJECT_COST_BYTES);
+            byte_count > max_bytes
+        });
+        let first_block = last_skipped.map_or(BlockNumber(0), |(block, _)| *block + 1);
+        let (mut cursor, walker) = (ChainCursor::default(), &self.history.walker);
         for span in spans {
+            if span.end.get_next_block() <= first_block {
+                cursor = span.end;
+            }
             while cursor.get_next_block() < span.end.get_next_block() {
                 let block = cursor.get_next_block();
-                let entries = self.iter_entries(block, block + 1);
-                self.verifier.wait_for_transfer(entries.map(|it| it.version.byte_count).sum());
-                match self.history.walker.read_next_object(&mut cursor) {
+                // A listed object need not be a link, so only the directories lead to the first one.
+                let result = if block < first_block {
+                    walker.read_next_header(&mut cursor, &mut BTreeMap::new()).map(drop)
+                } else {
+                    let entries = self.iter_entries(block, block + 1);
+                    self.verifier.wait_for_transfer(entries.map(|it| it.version.byte_count).sum());
+                    walker.read_next_object(&mut cursor).map(drop)
+                };
+                match result {
                     Err(error) if error.is_object_loss() => {
                         span.corrupt_block = Some(block);
                         return Ok(true);
                     }
-                    result => drop(result?),
+                    result => result?,
                 }
             }
         }

@@ -29,6 +29,8 @@ use crate::supply::{WrongSupply, find_wrong_supply};
 
 /// The archive's scrub reads only history, and pauses this long between its passes.
 const CHECKPOINT_REREAD_INTERVAL: Duration = Duration::from_secs(3600);
+/// The history that a request reads again, over all shards. It bounds the time that old history adds.
+const MAX_REREAD_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 struct AuditReport {
@@ -43,7 +45,7 @@ struct AuditReport {
 #[derive(Default)]
 struct ShardAudit {
     spans: Vec<Span>,
-    /// From a request until all objects have been read again and were intact.
+    /// From a request until the newest objects have been read again and were intact.
     is_reread_due: bool,
 }
 
@@ -57,6 +59,7 @@ struct Auditor {
     saved_span_count: usize,
     verified_checkpoints: BTreeSet<ObjectEntry>,
     checkpoint_reread_time: Instant,
+    max_reread_bytes: u64,
     verifier: VersionVerifier,
     /// The checkpoints' blocks of the last supply check, and its result.
     supply_check: Option<(Vec<BlockNumber>, Option<WrongSupply>)>,
@@ -73,6 +76,7 @@ impl Auditor {
             saved_span_count,
             verified_checkpoints,
             checkpoint_reread_time: Instant::now() + CHECKPOINT_REREAD_INTERVAL,
+            max_reread_bytes: MAX_REREAD_BYTES,
             verifier,
             supply_check: None,
         }
@@ -86,7 +90,7 @@ impl Auditor {
         self.shards[index].lock().expect("no holder panics")
     }
 
-    /// `point` must have been written. After a request, all verified objects are read again.
+    /// `point` must have been written. After a request, the checkpoints and the newest history are read again.
     fn audit_point(
         &mut self,
         point: &RestorePoint,
@@ -104,14 +108,15 @@ impl Auditor {
         let mut breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
             list_chain(shard)?.find_break(&mut self.lock_shard(shard.to_index()).spans)
         })?;
-        // Requests are repeated while a chain is broken, and must not each read the whole archive.
+        // Requests are repeated while a chain is broken, and must not each read objects again.
         if breaks.iter().all(Option::is_none) {
             breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
                 let ShardAudit { spans, is_reread_due } = &mut *self.lock_shard(shard.to_index());
                 // A replica may repair a corrupt link before it is confirmed, and later ones are unread.
                 while *is_reread_due {
                     let chain = list_chain(shard)?;
-                    *is_reread_due = chain.reread_links(spans)?;
+                    *is_reread_due =
+                        chain.reread_links(spans, self.max_reread_bytes / shards.len() as u64)?;
                     if let Some(chain_break) = chain.find_break(spans)? {
                         return Ok(Some(chain_break));
                     }

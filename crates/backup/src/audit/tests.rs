@@ -199,6 +199,28 @@ fn requested_audit_finds_corruption_that_keeps_size_and_modification_time() {
 }
 
 #[test]
+fn request_reads_only_the_newest_verified_objects_again() {
+    let (directory, archive) = create_archive();
+    let point = write_chain(&archive, 260);
+    let target = crate::RestoreTarget::new(archive.get_url().clone(), None, None);
+    let mut auditor =
+        Auditor { max_reread_bytes: 10 * (64 << 10), ..Auditor::new(archive, LINEAGE) };
+    let mut find_limit = || auditor.audit_point(&point, true).unwrap().limit.map(|it| it.0.0);
+    assert_eq!(find_limit(), None);
+    // The first span has the blocks through 256, of which only the last six are read again.
+    let path = get_object_path(directory.path(), 251);
+    let original = corrupt_silently(&path);
+    assert_eq!(find_limit(), Some(250));
+    fs::write(&path, original).unwrap();
+    assert_eq!(find_limit(), None);
+
+    auditor.max_reread_bytes = 4 * (64 << 10);
+    corrupt_silently(&get_object_path(directory.path(), 5));
+    assert!(auditor.audit_point(&point, true).unwrap().limit.is_none());
+    assert_eq!(crate::verify_backup(&target, |_, _| ()).unwrap().errors.len(), 1);
+}
+
+#[test]
 fn failed_verification_makes_the_next_audit_find_silent_corruption() {
     let (directory, archive) = create_archive();
     let point = write_large_chain(&archive, 2);
