@@ -8,10 +8,10 @@ use std::{borrow::Cow, sync::Arc};
 
 use foldhash::HashSet;
 use futures_util::{Stream, TryStreamExt, stream};
-use mergeledger_client::{Client, ClientError, Consistency, PaymentFeed};
+use mergeledger_client::{AccountScan, Client, ClientError, Consistency, PaymentFeed};
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
 use mergeledger_schema::{Decimal, escape_controls, escape_formula};
-use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, Lineage, Partition};
+use mergeledger_types::{Account, AccountId, BlockNumber, DecidedBlock, Lineage, Partition};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -70,10 +70,7 @@ pub async fn export_balances(
 ) -> Result<impl Stream<Item = Result<Chunk, BulkError>>, BulkError> {
     let scan = client.scan_accounts(Consistency::Current).await?;
     let block = scan.get_block();
-    let pages = stream::try_unfold(scan, async |mut scan| {
-        Ok(scan.next_page().await?.map(|page| (page, scan)))
-    });
-    let chunks = encode_in_parallel(pages, move |accounts| {
+    let chunks = encode_in_parallel(stream_pages(scan), move |accounts| {
         let mut encoder = RowEncoder::new(format);
         accounts
             .iter()
@@ -81,6 +78,12 @@ pub async fn export_balances(
         Chunk { bytes: encoder.into_bytes(), record_count: accounts.len() as u64, last_block: None }
     });
     Ok(chunks)
+}
+
+pub(crate) fn stream_pages(
+    scan: AccountScan,
+) -> impl Stream<Item = Result<Vec<Account>, BulkError>> {
+    stream::try_unfold(scan, async |mut scan| Ok(scan.next_page().await?.map(|page| (page, scan))))
 }
 
 /// Yields every stored operation of the range once: by block, then by shard. Each chunk holds whole
@@ -171,7 +174,7 @@ pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
         || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
 }
 
-fn encode_in_parallel<T: Send + 'static>(
+pub(crate) fn encode_in_parallel<T: Send + 'static>(
     inputs: impl Stream<Item = Result<T, BulkError>>,
     encode: impl FnOnce(T) -> Chunk + Clone + Send + 'static,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {

@@ -6,11 +6,13 @@
 mod encoder;
 pub mod export;
 pub mod import;
+pub mod period_close;
 mod rows;
 
 use std::{io, path::PathBuf};
 
-use mergeledger_client::ClientError;
+use mergeledger_client::{ClientError, index::IndexError};
+use mergeledger_types::AssetId;
 
 pub use encoder::Format;
 
@@ -48,6 +50,13 @@ pub enum BulkError {
          for the state of the archive, and start after any lost blocks"
     )]
     UnreadableBlock(mergeledger_types::BlockNumber),
+    #[error(
+        "asset {asset}: the column {column} sums to {sum}, but the supply was {supply}; discard the output, and run `mergeledger audit`"
+    )]
+    SupplyMismatch { asset: AssetId, column: &'static str, sum: i128, supply: i128 },
+    /// It is reversed, or has not ended.
+    #[error(transparent)]
+    Period(#[from] IndexError),
     #[error(transparent)]
     Client(#[from] ClientError),
 }

@@ -3,11 +3,12 @@
 //! A cursor means something only to the replica that issued it. A shard is therefore read whole
 //! before any of it is returned, so that a failover can start the shard over on another replica.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use mergeledger_protocol::client::{Answer, BlockSelector, Query};
-use mergeledger_types::{Account, BlockNumber, NodeId, ShardId};
+use mergeledger_types::{Account, AssetId, BlockNumber, NodeId, ShardId, ShardSummary};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -48,6 +49,34 @@ impl AccountScan {
         self.pin.block
     }
 
+    /// Returns each asset's minted minus burned amount at the scan's block.
+    pub async fn read_supplies(&self) -> Result<BTreeMap<AssetId, i128>, ClientError> {
+        let (client, block) = (&self.client, self.pin.block);
+        let read_summary = |index| {
+            let (shard, nodes) = self.get_replicas(index);
+            read_shard(client, shard, nodes, move |node| {
+                summarize_replica(client, block, shard, node)
+            })
+        };
+        let reads = Vec::from_iter((0..self.pin.holders.len()).map(read_summary));
+        let mut summaries = stream::iter(reads).buffer_unordered(CONCURRENT_SHARD_COUNT);
+        let mut supplies = BTreeMap::new();
+        while let Some(summary) = summaries.try_next().await? {
+            for totals in summary.assets {
+                let supply = totals.minted.wrapping_sub(totals.burned).cast_signed();
+                *supplies.entry(totals.asset).or_default() += supply;
+            }
+        }
+        Ok(supplies)
+    }
+
+    /// The order of the nodes spreads the shards over them.
+    fn get_replicas(&self, shard_index: usize) -> (ShardId, Vec<NodeId>) {
+        let mut nodes = self.pin.holders[shard_index].clone();
+        nodes.rotate_left(shard_index % self.pin.holders[shard_index].len());
+        (ShardId(shard_index as u16), nodes)
+    }
+
     /// Returns some accounts in no particular order, or `None` at the end. An error is final.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Account>>, ClientError> {
         while self.pages.is_empty() && self.error.is_none() {
@@ -63,28 +92,31 @@ impl AccountScan {
 
     fn start_shard_scans(&mut self) {
         while self.shard_scans.len() < CONCURRENT_SHARD_COUNT
-            && let Some(holders) = self.pin.holders.get(self.next_shard_index)
+            && self.next_shard_index < self.pin.holders.len()
         {
-            let shard = ShardId(self.next_shard_index as u16);
-            let mut nodes = holders.clone();
-            nodes.rotate_left(self.next_shard_index % holders.len());
-            self.shard_scans.spawn(scan_shard(self.client.clone(), self.pin.block, shard, nodes));
+            let (client, block) = (self.client.clone(), self.pin.block);
+            let (shard, nodes) = self.get_replicas(self.next_shard_index);
+            self.shard_scans.spawn(async move {
+                read_shard(&client, shard, nodes, |node| scan_replica(&client, block, shard, node))
+                    .await
+            });
             self.next_shard_index += 1;
         }
     }
 }
 
-async fn scan_shard(
-    client: Client,
-    block: BlockNumber,
+/// Tries `nodes` in turn, until the client's timeout.
+async fn read_shard<T, Read: Future<Output = Result<T, ClientError>>>(
+    client: &Client,
     shard: ShardId,
     nodes: Vec<NodeId>,
-) -> Result<Pages, ClientError> {
+    read_replica: impl Fn(NodeId) -> Read,
+) -> Result<T, ClientError> {
     let start_time = Instant::now();
     loop {
         let mut expired_count = 0;
         for &node in &nodes {
-            match scan_replica(&client, block, shard, node).await {
+            match read_replica(node).await {
                 result @ (Ok(_)
                 | Err(ClientError::Closed | ClientError::Rejected(Rejection::Revoked))) => {
                     return result;
@@ -102,6 +134,19 @@ async fn scan_shard(
             return Err(ClientError::ShardUnavailable(shard));
         }
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn summarize_replica(
+    client: &Client,
+    block: BlockNumber,
+    shard: ShardId,
+    node: NodeId,
+) -> Result<ShardSummary, ClientError> {
+    let target = Some((node, client.get_timeout()));
+    match client.send_query(target, shard, BlockSelector::Exactly(block), Query::Summarize).await? {
+        Answer::Summary(summary) => Ok(summary),
+        _ => Err(ClientError::UnexpectedResponse),
     }
 }
 

@@ -10,16 +10,20 @@ use mergeledger_bulk::export::{
     Chunk, PaymentFilter, encode_balance_header, encode_payment_header, export_balances,
     export_payments,
 };
+use mergeledger_bulk::period_close::{
+    AssetTurnover, PeriodClose, close_period, encode_period_header,
+};
 use mergeledger_bulk::{BulkError, Format};
 use mergeledger_client::ClientError;
-use mergeledger_schema::parse_account_id;
+use mergeledger_schema::{parse_account_id, parse_timestamp};
 use mergeledger_types::{AccountId, BlockNumber};
+use serde_json::json;
 use tokio::task::block_in_place;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::export_cursor::{ExportCursor, FeedScope};
 use crate::options::GlobalOptions;
-use crate::output::create_progress_bar;
+use crate::output::{Table, create_progress_bar, print_diagnostic};
 use crate::stop_signal::listen_for_stop_signal;
 
 /// Between the attempts of `--follow` to reach the cluster at its start.
@@ -44,8 +48,15 @@ enum FormatArgument {
 
 #[derive(clap::Subcommand)]
 enum Subject {
-    /// Print every account as of one block, while payments continue
-    Balances,
+    /// Print every account as of one block, or its turnover in a finished period
+    Balances {
+        /// The period's start, included: an RFC 3339 time, or a date in UTC
+        #[arg(long, value_name = "TIME", value_parser = parse_timestamp, requires = "to_time")]
+        from_time: Option<u64>,
+        /// The period's end, excluded
+        #[arg(long, value_name = "TIME", value_parser = parse_timestamp, requires = "from_time")]
+        to_time: Option<u64>,
+    },
     /// Print every operation with its outcome, in block order and without gaps
     Payments(PaymentArguments),
 }
@@ -82,7 +93,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         (Some(FormatArgument::Csv), _) | (None, false) => Format::Csv,
     };
     match arguments.subject {
-        Subject::Balances => {
+        Subject::Balances { from_time: Some(start), to_time: Some(end) } => {
+            let client = options.connect_client().await?;
+            let (chunks, close) = close_period(&client, format, start..end).await?;
+            write_stdout(&encode_period_header(format))?;
+            write_balances(chunks.err_into()).await.context("the export is incomplete")?;
+            print_totals(options, &close)?;
+        }
+        Subject::Balances { .. } => {
             let client = options.connect_client().await?;
             let chunks = export_balances(&client, format).await?.err_into();
             write_stdout(&encode_balance_header(format))?;
@@ -103,6 +121,36 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
     }
     Ok(ExitStatus::Success)
+}
+
+/// They go to stderr, so that every row of stdout is an account.
+fn print_totals(options: &GlobalOptions, close: &PeriodClose) -> Result<(), BulkError> {
+    let mut table = Table::new(["ASSET", "ACCOUNTS", "OPENING", "DEBITS", "CREDITS", "CLOSING"]);
+    let mut assets = Vec::new();
+    for (asset, total) in close.check_totals()? {
+        let AssetTurnover { account_count, opening_balance, debits, credits, closing_balance } =
+            total;
+        table.add_row([
+            &asset,
+            &account_count,
+            &opening_balance,
+            &debits,
+            &credits,
+            &closing_balance,
+        ]);
+        assets.push(json!({
+            "asset": asset, "account_count": account_count,
+            "opening_balance": opening_balance.to_string(), "debits": debits.to_string(),
+            "credits": credits.to_string(), "closing_balance": closing_balance.to_string(),
+        }));
+    }
+    match options.json {
+        true => print_diagnostic!("{}", json!({"block": close.block, "assets": assets})),
+        false => {
+            print_diagnostic!("{table}The totals equal the supply through block {}.", close.block)
+        }
+    }
+    Ok(())
 }
 
 /// Replicas keep the scanned block only for minutes, so the scan must not wait for a pipe's reader.
