@@ -5,7 +5,6 @@ import datetime
 import json
 import random
 import shutil
-import signal
 import sqlite3
 import subprocess
 import threading
@@ -19,9 +18,9 @@ import pytest
 from harness.checks import check_promise, check_success, poll_until, require_condition, wait_until
 from harness.indexers import ClickHouse, Indexer, is_index_current, wait_for_index
 from harness.local_cluster import start_local_cluster
-from harness.network import forward_data, reject_connections, start_proxy
+from harness.network import forward_data, start_proxy
 from harness.operations import build_mint, build_transfer
-from harness.programs import TARGET_DIRECTORY, read_log, resolve_path, start_program, start_thread
+from harness.programs import TARGET_DIRECTORY, resolve_path, start_program, start_thread
 
 INDEX_READER = TARGET_DIRECTORY / "debug/examples/index_reader"
 SINGLE_NODE_OPTIONS = ["--nodes", 1, "--workers", 1]
@@ -293,38 +292,6 @@ def test_block_that_an_old_store_lost_gives_no_wrong_balance():
     wait_for_index(cluster)
     status, reply = cluster.send_request("/v1/accounts/7/balance")
     check_promise(status != 200 or reply["balance"] == "1000", f"expected 1000, got {reply}")
-
-
-def test_indexers_that_cannot_reach_each_other_do_not_alternate():
-    clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
-    # The group ID selects the indexers' own connections, so the node still reaches both.
-    indexers = [Indexer(cluster, port, group=2000) for port in (None, clickhouse.port)]
-    wait_until(lambda: read_log("indexer").count("registered") >= 2, 60, "both registrations")
-    reject_connections(2000, [indexer.port for indexer in indexers])
-    initial_count = read_log("indexer").count("registered")
-    time.sleep(25)
-    replacement_count = read_log("indexer").count("registered") - initial_count
-    check_promise(replacement_count == 0, f"{replacement_count} replacements in 25 s")
-    standby, registered = sorted(indexers, key=Indexer.is_registered)
-    registered.stop_process()
-    check_promise(poll_until(standby.is_registered, 15), "no failover within 15 s")
-
-
-def test_failover_from_an_indexer_that_failed_before_its_first_probe():
-    clickhouse, cluster = ClickHouse(), start_local_cluster(*SINGLE_NODE_OPTIONS)
-    standby = Indexer(cluster)
-    wait_until(standby.is_registered, 60, "the first registration")
-    failing = Indexer(cluster, clickhouse.port)
-    wait_until(failing.is_registered, 60, "the second registration")
-    failing.stop_process()
-    wait_until(standby.is_registered, 60, "the first failover")
-    time.sleep(5)
-    standby.process.send_signal(signal.SIGSTOP)
-    failing.start_process()
-    wait_until(failing.is_registered, 60, "the registration after the restart")
-    failing.stop_process()
-    standby.process.send_signal(signal.SIGCONT)
-    check_promise(poll_until(standby.is_registered, 25), "no failover within 25 s")
 
 
 def check_repeated_loss(cluster, statement):

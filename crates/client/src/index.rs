@@ -1,37 +1,34 @@
-//! Reads from the indexer, whose address is in the cluster's configuration.
+//! Reads from the indexers that the cluster's configuration lists, and merges their answers at one block.
 
-use std::sync::Mutex;
+mod connections;
+mod merge;
+mod router;
+
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
+use mergeledger_protocol::config::ClusterConfig;
 pub use mergeledger_protocol::index::{
-    Entry, EntryKind, IndexRejection, MAX_PAGE_SIZE, Order, PageRequest, PastBalance, Period,
-    RowPosition,
+    Entry, EntryKind, IndexRejection, IndexerRecord, MAX_PAGE_SIZE, Order, PageCursor, PageRequest,
+    PastBalance, Period, RowPosition,
 };
-use mergeledger_protocol::index::{
-    IndexAnswer, IndexQuery, IndexRequest, IndexResponse, PROGRESS_PROBE,
-};
-use mergeledger_protocol::{decode, encode};
-use mergeledger_transport::Connection;
-use mergeledger_types::{AccountId, BlockNumber, Lineage, StoredOperation};
-use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use mergeledger_protocol::index::{EntrySum, IndexAnswer, IndexQuery, IndexRequest};
+use mergeledger_types::{AccountId, BlockNumber, Lineage, Partition, StoredOperation};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
+use self::merge::merge_pages;
+use self::router::IndexRouter;
 use crate::{Client, ClientError, Consistency};
-
-/// Further concurrent reads wait for a connection.
-const MAX_CONNECTION_COUNT: usize = 128;
-/// Further reads that wait for a block hold no connection, and poll the indexer.
-const MAX_WAITING_CONNECTION_COUNT: usize = MAX_CONNECTION_COUNT / 2;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A rejection needs no node, so it is reported after this time even if none answers.
-const CONFIG_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
-/// While a read waits for the indexer.
-const CONFIG_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The current block precedes the present, so a period that ends now needs up to this many more.
 const CLOSING_WAIT_BLOCK_COUNT: u64 = 2;
-
-type ExchangeError = Box<dyn std::error::Error + Send + Sync>;
+const EMPTY_PERIOD: Period = Period {
+    first_block: None,
+    last_block: Some(BlockNumber(0)),
+    start_time: None,
+    end_time: None,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IndexError {
@@ -40,6 +37,12 @@ pub enum IndexError {
          `mergeledger local start --indexer`"
     )]
     NotConfigured,
+    #[error("{0} has no indexer")]
+    MissingPartition(Partition),
+    #[error(
+        "the cursor is of an index with {0} partitions, which the cluster does not have; start at the first page"
+    )]
+    OtherPartitionCount(u16),
     #[error("the indexer at {address} is unreachable: {message}")]
     Unreachable { address: String, message: String },
     #[error("the period is reversed: {0}")]
@@ -56,7 +59,7 @@ pub enum IndexError {
 pub struct IndexPage<T> {
     pub rows: Vec<T>,
     /// `None` on the last page.
-    pub next_cursor: Option<RowPosition>,
+    pub next_cursor: Option<PageCursor>,
     /// The index was complete through this block.
     pub block: BlockNumber,
 }
@@ -69,23 +72,18 @@ pub struct IndexClient {
     waits_for_newest_block: bool,
     wait_time: Duration,
     lineage: OnceCell<Lineage>,
-    connection_permits: Semaphore,
-    waiting_permits: Semaphore,
-    /// Each with its address.
-    idle_connections: Mutex<Vec<(String, Connection)>>,
+    router: IndexRouter,
 }
 
 impl IndexClient {
     /// A read fails with [`IndexRejection::Behind`] if the index takes longer than `wait_time`.
     pub fn new(client: Client, wait_time: Duration) -> Self {
         Self {
+            router: IndexRouter::new(client.clone()),
             client,
             waits_for_newest_block: true,
             wait_time,
             lineage: OnceCell::new(),
-            connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
-            waiting_permits: Semaphore::new(MAX_WAITING_CONNECTION_COUNT),
-            idle_connections: Mutex::default(),
         }
     }
 
@@ -105,8 +103,29 @@ impl IndexClient {
         &self,
         min_block: Option<BlockNumber>,
     ) -> Result<BlockNumber, IndexError> {
-        let (query, period) = PROGRESS_PROBE;
-        Ok(self.send_query(query, period, min_block).await?.0)
+        Ok(self.send_query(IndexQuery::CheckStore, EMPTY_PERIOD, min_block, Some).await?.0)
+    }
+
+    /// Like [`Self::get_indexed_block`], but no store is checked, so a later read may have to wait again.
+    pub async fn wait_for_block(&self, block: BlockNumber) -> Result<(), IndexError> {
+        self.send_query(IndexQuery::GetProgress, EMPTY_PERIOD, Some(block), Some).await.map(drop)
+    }
+
+    /// Has one indexer check its store, and returns its block.
+    pub async fn check_indexer(
+        &self,
+        record: &IndexerRecord,
+        min_block: BlockNumber,
+    ) -> Result<BlockNumber, IndexError> {
+        let request = IndexRequest {
+            lineage: self.get_lineage().await?,
+            partition: record.partition,
+            min_block,
+            wait_time: self.wait_time,
+            period: Period::default(),
+            query: IndexQuery::CheckStore,
+        };
+        Ok(self.router.ask_indexer(&record.address, request, Instant::now()).await?.0)
     }
 
     pub async fn list_entries(
@@ -116,12 +135,15 @@ impl IndexClient {
         page: PageRequest,
         min_block: Option<BlockNumber>,
     ) -> Result<IndexPage<Entry>, IndexError> {
-        match self.send_query(IndexQuery::ListEntries(account, page), period, min_block).await? {
-            (block, IndexAnswer::Entries { rows, next_cursor }) => {
-                Ok(IndexPage { rows, next_cursor, block })
-            }
-            _ => Err(ClientError::UnexpectedResponse.into()),
-        }
+        let extract_page = |answer| match answer {
+            IndexAnswer::Entries(page) => Some(page),
+            _ => None,
+        };
+        let query = IndexQuery::ListEntries(account, page);
+        let (block, pages) = self.send_query(query, period, min_block, extract_page).await?;
+        let (rows, next_cursor) =
+            merge_pages(pages, page, |row| row.position).map_err(IndexRejection::BlocksLost)?;
+        Ok(IndexPage { rows, next_cursor, block })
     }
 
     /// Returns the balance at the end of `period`, or of the index if `period` has no end.
@@ -137,10 +159,48 @@ impl IndexClient {
             Period { last_block: Some(last), .. } if Some(last) <= min_block => min_block,
             _ => min_block.max(Some(self.find_closing_block(period).await?)),
         };
-        match self.send_query(IndexQuery::GetBalance(account), period, min_block).await? {
-            (_, IndexAnswer::Balance(balance)) => Ok(balance),
-            _ => Err(ClientError::UnexpectedResponse.into()),
+        check_period(period)?;
+        let period = Period { first_block: None, start_time: None, ..period };
+        let EntrySum { block, sum, lost_blocks } =
+            self.sum_entries(account, period, min_block).await?;
+        if lost_blocks.is_none() {
+            return Ok(PastBalance { block, balance: sum });
         }
+        // After lost blocks, it counts back from the ledger's balance.
+        let consistency = Consistency::AtLeast(self.client.find_unskipped_block(block + 1));
+        let known = self.client.read_accounts(&[account], consistency).await?;
+        let period = Period {
+            first_block: Some(block + 1),
+            last_block: Some(known.block),
+            ..Period::default()
+        };
+        let later = self.sum_entries(account, period, Some(known.block)).await?;
+        if let Some(lost) = later.lost_blocks {
+            return Err(IndexRejection::BlocksLost(lost).into());
+        }
+        let known_balance = known.accounts[0].as_ref().map_or(0, |account| account.balance);
+        Ok(PastBalance { block, balance: known_balance.wrapping_sub(later.sum.wrapping_sub(sum)) })
+    }
+
+    async fn sum_entries(
+        &self,
+        account: AccountId,
+        period: Period,
+        min_block: Option<BlockNumber>,
+    ) -> Result<EntrySum, IndexError> {
+        let extract_sum = |answer| match answer {
+            IndexAnswer::Sum(sum) => Some(sum),
+            _ => None,
+        };
+        let query = IndexQuery::SumEntries(account);
+        let (_, sums) = self.send_query(query, period, min_block, extract_sum).await?;
+        // A period that ends at a time ends with each partition's last non-empty block.
+        let add_sums = |total: EntrySum, part: EntrySum| EntrySum {
+            block: total.block.max(part.block),
+            sum: total.sum.wrapping_add(part.sum),
+            lost_blocks: total.lost_blocks.or(part.lost_blocks),
+        };
+        Ok(sums.into_iter().map(|(_, sum)| sum).reduce(add_sums).expect("an index has a partition"))
     }
 
     /// Returns a block after which no block belongs to `period`.
@@ -167,11 +227,14 @@ impl IndexClient {
         min_block: Option<BlockNumber>,
     ) -> Result<IndexPage<(StoredOperation, u64)>, IndexError> {
         let query = IndexQuery::FindReference(reference, page);
-        let (block, IndexAnswer::References { rows, next_cursor }) =
-            self.send_query(query, Period::default(), min_block).await?
-        else {
-            return Err(ClientError::UnexpectedResponse.into());
+        let extract_page = |answer| match answer {
+            IndexAnswer::References(page) => Some(page),
+            _ => None,
         };
+        let (block, pages) =
+            self.send_query(query, Period::default(), min_block, extract_page).await?;
+        let (rows, next_cursor) =
+            merge_pages(pages, page, |row| row.position).map_err(IndexRejection::BlocksLost)?;
         let ids: Vec<_> = rows.iter().map(|row| row.payment_id).collect();
         let last_block = rows.iter().map(|row| row.position.block).max().unwrap_or_default();
         let payments = self.client.find_payments(&ids, Consistency::AtLeast(last_block)).await?;
@@ -181,136 +244,77 @@ impl IndexClient {
         Ok(IndexPage { rows, next_cursor, block })
     }
 
-    async fn send_query(
+    /// Returns every partition's answer, in their order, as of one block.
+    async fn send_query<T>(
         &self,
         query: IndexQuery,
-        period: Period,
+        mut period: Period,
         min_block: Option<BlockNumber>,
-    ) -> Result<(BlockNumber, IndexAnswer), IndexError> {
+        extract_answer: impl Fn(IndexAnswer) -> Option<T>,
+    ) -> Result<(BlockNumber, Vec<(Partition, T)>), IndexError> {
         check_period(period)?;
         let mut config = self.client.get_cached_config();
-        if config.find_indexer_address().is_none() {
+        if select_partitions(&config, query).is_err() {
             config = self.client.get_current_config().await?;
         }
-        let mut address =
-            config.find_indexer_address().ok_or(IndexError::NotConfigured)?.to_owned();
+        let partitions = select_partitions(&config, query)?;
         self.client
             .check_consistency(min_block.map_or(Consistency::Current, Consistency::AtLeast))?;
         let min_block = match min_block {
             Some(block) if self.waits_for_newest_block => {
                 let newest_block = self.client.get_newest_block().unwrap_or_default();
-                // The indexer rejects a block that a restore has skipped.
-                let last_block = period.last_block.filter(|&it| config.check_min_block(it).is_ok());
-                block.max(newest_block.min(last_block.unwrap_or(newest_block)))
+                block.max(newest_block.min(period.last_block.unwrap_or(newest_block)))
             }
             Some(block) => block,
             None => self.client.fetch_current_block().await?,
         };
-        let (lineage, wait_time) = (self.get_lineage().await?, self.wait_time);
-        let request = IndexRequest { lineage, min_block, wait_time, period, query };
-        let (start_time, mut has_retried) = (Instant::now(), false);
-        let time_limit = wait_time.saturating_add(self.client.get_timeout());
-        loop {
-            let exchange = self.wait_for_response(&address, &request, start_time);
-            let exchange = timeout(time_limit.saturating_sub(start_time.elapsed()), exchange);
-            let result = tokio::select! {
-                result = self.client.run_until_closed(exchange) => result?,
-                current = self.wait_for_other_address(&address) => {
-                    address = current;
-                    continue;
-                }
+        // An index that is being rebuilt would otherwise omit the rows between its end and the cursor.
+        let mut min_block =
+            query.get_cursor().map_or(min_block, |cursor| cursor.block.max(min_block));
+        let (lineage, wait_time, start_time) =
+            (self.get_lineage().await?, self.wait_time, Instant::now());
+        let ask_partitions = async |query, period, min_block| {
+            let ask_partition = |&partition| {
+                let request =
+                    IndexRequest { lineage, partition, min_block, wait_time, period, query };
+                self.router.ask_partition(request, start_time)
             };
-            // After any failure, another indexer may have taken over.
-            let error = match result
-                .unwrap_or_else(|_| Err(format!("no answer within {time_limit:?}").into()))
-            {
-                Ok(Ok((block, answer))) => {
-                    self.client.record_block(block);
-                    return Ok((block, answer));
-                }
-                Ok(Err(rejection)) => {
-                    _ = timeout(CONFIG_REFRESH_TIMEOUT, self.client.get_config()).await;
-                    rejection.into()
-                }
-                Err(error) => {
-                    self.client.get_config().await?;
-                    IndexError::Unreachable { address: address.clone(), message: error.to_string() }
-                }
-            };
-            let can_retry = !has_retried && start_time.elapsed() < time_limit;
-            match self.client.get_cached_config().find_indexer_address() {
-                Some(current) if can_retry && current != address => {
-                    (address, has_retried) = (current.to_owned(), true)
-                }
-                _ => return Err(error),
-            }
+            let answers =
+                try_join_all(Vec::from_iter(partitions.iter().map(ask_partition))).await?;
+            let block =
+                answers.iter().map(|answer| answer.0).min().expect("an index has a partition");
+            Ok::<_, IndexError>((block, answers))
+        };
+        let mut common_block = None;
+        if partitions.len() > 1 && !query.is_probe() {
+            // Each partition would otherwise answer as of its own block.
+            let block = ask_partitions(IndexQuery::GetProgress, period, min_block).await?.0;
+            period.last_block = Some(period.last_block.unwrap_or(block).min(block));
+            (min_block, common_block) = (block, Some(block));
         }
+        let (block, answers) = ask_partitions(query, period, min_block).await?;
+        let block = common_block.unwrap_or(block);
+        self.client.record_block(block);
+        let answers = (partitions.iter().zip(answers))
+            .map(|(&partition, (_, answer))| Some((partition, extract_answer(answer)?)));
+        Ok((block, answers.collect::<Option<_>>().ok_or(ClientError::UnexpectedResponse)?))
     }
+}
 
-    /// Returns the address of the indexer that takes over from `address`.
-    async fn wait_for_other_address(&self, address: &str) -> String {
-        loop {
-            sleep(CONFIG_POLL_INTERVAL).await;
-            // Any response updates the cached configuration, and this one is the smallest.
-            _ = self.client.fetch_current_block().await;
-            match self.client.get_cached_config().find_indexer_address() {
-                Some(current) if current != address => return current.to_owned(),
-                _ => {}
-            }
-        }
-    }
-
-    /// `request.wait_time` counts from `start_time`.
-    async fn wait_for_response(
-        &self,
-        address: &str,
-        request: &IndexRequest,
-        start_time: Instant,
-    ) -> Result<IndexResponse, ExchangeError> {
-        let get_remaining_time = || request.wait_time.saturating_sub(start_time.elapsed());
-        loop {
-            let permit = self.waiting_permits.try_acquire();
-            let wait_time = if permit.is_ok() { get_remaining_time() } else { Duration::ZERO };
-            let frame = encode(&IndexRequest { wait_time, ..*request });
-            match self.send_request(address, &frame).await? {
-                Err(IndexRejection::Behind { .. } | IndexRejection::Store(_))
-                    if permit.is_err() && !get_remaining_time().is_zero() =>
-                {
-                    sleep(POLL_INTERVAL.min(get_remaining_time())).await;
-                }
-                response => return Ok(response),
-            }
-        }
-    }
-
-    async fn send_request(
-        &self,
-        address: &str,
-        request: &[u8],
-    ) -> Result<IndexResponse, ExchangeError> {
-        let _permit = self.connection_permits.acquire().await?;
-        loop {
-            let idle_connection = self.idle_connections.lock().expect("no holder panics").pop();
-            let (is_reused, mut connection) = match idle_connection {
-                Some((other_address, _)) if other_address != address => continue,
-                Some((_, connection)) => (true, connection),
-                None => (false, self.client.get_endpoint().connect_to_host(address).await?),
-            };
-            if self.client.get_cached_config().is_certificate_revoked(&connection.principal) {
-                return Err("its certificate is revoked".into());
-            }
-            match exchange_frames(&mut connection, request).await {
-                Ok(response) => {
-                    let mut connections = self.idle_connections.lock().expect("no holder panics");
-                    connections.push((address.to_owned(), connection));
-                    return Ok(response);
-                }
-                // The indexer closes idle connections.
-                Err(_) if is_reused => {}
-                Err(error) => return Err(error),
-            }
-        }
-    }
+/// A cursor is valid only with the partition count that issued it.
+fn select_partitions(
+    config: &ClusterConfig,
+    query: IndexQuery,
+) -> Result<Vec<Partition>, IndexError> {
+    let indexers = &config.indexers;
+    let partitions = indexers.find_partitions(None).ok_or_else(|| {
+        indexers
+            .find_missing_partition()
+            .map_or(IndexError::NotConfigured, IndexError::MissingPartition)
+    })?;
+    let Some(cursor) = query.get_cursor() else { return Ok(partitions) };
+    let count = cursor.partition.get_count();
+    indexers.find_partitions(Some(count)).ok_or(IndexError::OtherPartitionCount(count))
 }
 
 #[doc(hidden)]
@@ -325,13 +329,4 @@ pub fn check_period(period: Period) -> Result<(), IndexError> {
         _ => return Ok(()),
     };
     Err(IndexError::ReversedPeriod(message))
-}
-
-async fn exchange_frames(
-    connection: &mut Connection,
-    request: &[u8],
-) -> Result<IndexResponse, ExchangeError> {
-    connection.writer.write_frame(request).await?;
-    let frame = connection.reader.read_frame().await?.ok_or("it closed the connection")?;
-    Ok(decode(&frame)?)
 }

@@ -130,14 +130,9 @@ fn parse_partition(
     }
 }
 
-/// A cursor of the whole feed omits the partition.
 fn format_position(lineage: Lineage, position: FeedPosition) -> String {
     let FeedPosition { partition, block, shard, index } = position;
-    let mut fields = vec![block.0, shard.0.into(), index.into()];
-    if partition != Partition::WHOLE {
-        fields.extend([partition.get_index(), partition.get_count()].map(u64::from));
-    }
-    format_cursor(lineage, &fields)
+    format_cursor(lineage, &[block.0, shard.0.into(), index.into()], partition)
 }
 
 fn parse_position(
@@ -145,15 +140,7 @@ fn parse_position(
     lineage: Lineage,
     shard_count: ShardCount,
 ) -> Result<FeedPosition, Problem> {
-    parse_cursor(text, lineage, |fields| {
-        let (&[block, shard, index], partition_fields) = fields.split_first_chunk()?;
-        let partition = match *partition_fields {
-            [] => Partition::WHOLE,
-            [index, count] => {
-                Partition::new(index.try_into().ok()?, count.try_into().ok()?, shard_count).ok()?
-            }
-            _ => return None,
-        };
+    parse_cursor(text, lineage, shard_count, |[block, shard, index], partition| {
         let shard = ShardId(u16::try_from(shard).ok().filter(|&shard| shard < shard_count.0)?);
         let (block, index) = (BlockNumber(block), index.try_into().ok()?);
         Some(FeedPosition { partition, block, shard, index })

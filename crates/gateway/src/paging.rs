@@ -1,28 +1,43 @@
-//! The parameters of paged routes. A cursor is the ledger's lineage and a position, joined by dots.
+//! The parameters of paged routes.
+//!
+//! A cursor is the ledger's lineage, a position, and any partition's index and count, joined by dots.
 
 use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use mergeledger_schema::{FieldError, quote_text};
-use mergeledger_types::Lineage;
+use mergeledger_types::{Lineage, Partition, ShardCount};
 
 use crate::problem::Problem;
 
-pub(crate) fn format_cursor(lineage: Lineage, position: &[u64]) -> String {
-    position.iter().fold(lineage.to_string(), |text, field| format!("{text}.{field}"))
+pub(crate) fn format_cursor(lineage: Lineage, position: &[u64], partition: Partition) -> String {
+    let text = position.iter().fold(lineage.to_string(), |text, field| format!("{text}.{field}"));
+    match partition {
+        Partition::WHOLE => text,
+        _ => format!("{text}.{}.{}", partition.get_index(), partition.get_count()),
+    }
 }
 
-/// `convert_fields` returns `None` if a field is missing or out of range.
-pub(crate) fn parse_cursor<T>(
+/// `convert_fields` returns `None` if a field is out of range.
+pub(crate) fn parse_cursor<const FIELD_COUNT: usize, T>(
     text: &str,
     expected_lineage: Lineage,
-    convert_fields: impl FnOnce(&[u64]) -> Option<T>,
+    shard_count: ShardCount,
+    convert_fields: impl FnOnce([u64; FIELD_COUNT], Partition) -> Option<T>,
 ) -> Result<T, Problem> {
     let parse_text = || {
         let mut parts = text.split('.');
         let lineage = Lineage(u64::from_str_radix(parts.next()?, 16).ok()?);
         let fields: Vec<u64> = parts.map(|part| part.parse().ok()).collect::<Option<_>>()?;
-        Some((lineage, convert_fields(&fields)?))
+        let (&position, partition_fields) = fields.split_first_chunk()?;
+        let partition = match *partition_fields {
+            [] => Partition::WHOLE,
+            [index, count] => {
+                Partition::new(index.try_into().ok()?, count.try_into().ok()?, shard_count).ok()?
+            }
+            _ => return None,
+        };
+        Some((lineage, convert_fields(position, partition)?))
     };
     let Some((lineage, position)) = parse_text() else {
         let message = format!("{} is not a next_cursor of this route", quote_text(text));

@@ -136,6 +136,7 @@ impl From<IndexError> for Problem {
             IndexError::Rejected(IndexRejection::BlocksLost(_)) => {
                 (StatusCode::GONE, "blocks_lost")
             }
+            IndexError::OtherPartitionCount(_) => (StatusCode::CONFLICT, "partition_mismatch"),
             IndexError::NotConfigured => (StatusCode::NOT_IMPLEMENTED, "indexer_not_configured"),
             IndexError::Rejected(IndexRejection::Behind { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "index_behind")

@@ -5,7 +5,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use mergeledger_client::Consistency;
-use mergeledger_client::index::{IndexPage, Order, PageRequest, Period, RowPosition, check_period};
+use mergeledger_client::index::{IndexPage, Order, PageCursor, PageRequest, Period, check_period};
 use mergeledger_schema::response::{BalanceResponse, EntryResponse, PaymentResponse};
 use mergeledger_schema::{FieldError, parse_reference, parse_timestamp};
 use mergeledger_types::{BlockNumber, Lineage};
@@ -32,12 +32,19 @@ pub(crate) struct PageParameters {
 }
 
 impl PageParameters {
-    fn to_request(&self, lineage: Lineage) -> Result<PageRequest, Problem> {
-        let convert_fields = |fields: &[u64]| {
-            let [block, index] = fields.try_into().ok()?;
-            Some(RowPosition { block: BlockNumber(block), index: index.try_into().ok()? })
+    fn to_request(
+        &self,
+        gateway: &SharedGateway,
+        lineage: Lineage,
+    ) -> Result<PageRequest, Problem> {
+        let convert_fields = |[block, index]: [u64; 2], partition| {
+            Some(PageCursor { block: BlockNumber(block), partition, index: index.try_into().ok()? })
         };
-        let cursor = self.cursor.as_ref().map(|text| parse_cursor(text, lineage, convert_fields));
+        let shard_count = gateway.client.get_cached_config().get_shard_count();
+        let cursor = self
+            .cursor
+            .as_ref()
+            .map(|text| parse_cursor(text, lineage, shard_count, convert_fields));
         let limit = check_range("limit", self.limit.unwrap_or(DEFAULT_LIMIT), 1..=MAX_PAGE_SIZE)?;
         Ok(PageRequest { order: Order::NewestFirst, cursor: cursor.transpose()?, limit })
     }
@@ -58,13 +65,14 @@ async fn wait_for_index(
         min_block = min_block.max(cursor.block);
     }
     if min_block > BlockNumber(0) {
-        gateway.index.get_indexed_block(Some(min_block)).await?;
+        gateway.index.wait_for_block(min_block).await?;
     }
     Ok(min_block)
 }
 
 fn format_next_cursor<T>(lineage: Lineage, page: &IndexPage<T>) -> Option<String> {
-    page.next_cursor.map(|next| format_cursor(lineage, &[next.block.0, next.index.into()]))
+    page.next_cursor
+        .map(|next| format_cursor(lineage, &[next.block.0, next.index.into()], next.partition))
 }
 
 fn parse_time_field(name: &str, text: Option<&str>) -> Result<Option<u64>, FieldError> {
@@ -119,7 +127,7 @@ pub(crate) async fn list_entries(
     };
     check_period(period)?;
     let lineage = gateway.index.get_lineage().await?;
-    let request = paging?.to_request(lineage)?;
+    let request = paging?.to_request(&gateway, lineage)?;
     let min_block = wait_for_index(&gateway, request, consistency).await?;
     let reservation = gateway.index_budget.reserve_page(request.limit).await?;
     let page = gateway.index.list_entries(id, period, request, Some(min_block)).await?;
@@ -209,7 +217,7 @@ pub(crate) async fn find_payments(
     let reference = parse_reference(&query?.reference)
         .map_err(|message| FieldError::new("reference", message))?;
     let lineage = gateway.index.get_lineage().await?;
-    let request = paging?.to_request(lineage)?;
+    let request = paging?.to_request(&gateway, lineage)?;
     let min_block = wait_for_index(&gateway, request, consistency).await?;
     let reservation = gateway.index_budget.reserve_page(request.limit).await?;
     let page = gateway.index.find_reference(reference, request, Some(min_block)).await?;

@@ -82,8 +82,8 @@ fn measure_reads(
             IndexReader::new(store, indexed_block).answer_query(Period::default(), query).unwrap();
         store.check_integrity().unwrap();
         latencies.push(query_time.elapsed());
-        let IndexAnswer::Entries { rows, .. } = answer else { panic!("expected entries") };
-        row_count += rows.len();
+        let IndexAnswer::Entries(page) = answer else { panic!("expected entries") };
+        row_count += page.rows.len();
     }
     latencies.sort();
     let read_count = latencies.len();

@@ -50,7 +50,7 @@ pub(crate) async fn repeat_integrity_check(indexer: &Indexer) -> Infallible {
 /// Returns once it has recorded blocks that the ledger has lost.
 async fn copy_feed(indexer: &Indexer) -> Result<(), IndexerError> {
     let first_block = indexer.load_indexed_block().await? + 1;
-    let feed = indexer.client.export_payments(first_block, None);
+    let feed = indexer.client.export_payments(first_block, None).with_partition(indexer.partition);
     let mut feed = feed.with_read_ahead(READ_AHEAD_OPERATION_COUNT);
     let max_queued_bytes = indexer.store.get_max_batch_bytes();
     let capacity = Semaphore::new(max_queued_bytes);

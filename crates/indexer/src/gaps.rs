@@ -31,7 +31,7 @@ impl Gaps {
         }
     }
 
-    pub(crate) fn get_last_block(&self) -> Option<BlockNumber> {
+    fn get_last_block(&self) -> Option<BlockNumber> {
         self.0.last().map(|gap| gap.blocks.last_block)
     }
 

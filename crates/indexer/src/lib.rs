@@ -1,4 +1,4 @@
-//! The indexer: follows the feed into a store, and answers queries by account and by reference.
+//! The indexer: follows one partition of the feed into a store, and answers queries by account and by reference.
 //!
 //! It is a client of the cluster, and no payment waits for it. The index is derived data: its rows
 //! depend only on the ledger's history, and a query sees only blocks that are completely written.
@@ -7,6 +7,7 @@ mod batch;
 mod checksum;
 mod follower;
 mod gaps;
+mod integrity;
 mod queries;
 mod registration;
 mod service;
@@ -18,9 +19,10 @@ use std::{net::SocketAddr, sync::Arc};
 use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
 use mergeledger_protocol::PROTOCOL_VERSIONS;
 use mergeledger_transport::{Endpoint, TransportError};
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{BlockNumber, InvalidPartition, Lineage, Partition};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, sync::watch};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use crate::batch::{IndexBatch, sum_account_entries};
 pub use crate::checksum::compute_checksum;
@@ -43,6 +45,8 @@ pub enum IndexerError {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
+    Partition(#[from] InvalidPartition),
+    #[error(transparent)]
     Client(#[from] ClientError),
     #[error(transparent)]
     Transport(#[from] TransportError),
@@ -62,11 +66,14 @@ pub struct IndexerSettings {
     pub listen_address: SocketAddr,
     /// The `host:port` that the indexer registers in the cluster's configuration.
     pub advertised_address: String,
+    pub partition_index: u16,
+    pub partition_count: u16,
 }
 
 struct Indexer {
     client: Client,
     lineage: Lineage,
+    partition: Partition,
     store: Arc<dyn Store>,
     writer: Arc<Mutex<IndexWriter>>,
     progress: watch::Sender<Progress>,
@@ -130,23 +137,42 @@ impl Indexer {
     }
 }
 
+/// Returns what a store has in its columns `lineage`, so that it rejects another partition like
+/// another ledger. Stores keep the value, so it can never change.
+fn compute_store_owner(lineage: Lineage, partition: Partition) -> Lineage {
+    if partition == Partition::WHOLE {
+        return lineage;
+    }
+    let bytes = [partition.get_index(), partition.get_count()].map(u16::to_le_bytes);
+    Lineage(xxh3_64_with_seed(bytes.as_flattened(), lineage.0))
+}
+
 /// Runs until the future is dropped, which is safe at any point. After its start, it retries
 /// failures of the cluster and of the store.
 pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> {
-    let IndexerSettings { profile, client_options, store, listen_address, advertised_address } =
-        settings;
+    let IndexerSettings {
+        profile,
+        client_options,
+        store,
+        listen_address,
+        advertised_address,
+        partition_index,
+        partition_count,
+    } = settings;
     let endpoint = Endpoint::new(&profile.credentials, PROTOCOL_VERSIONS, MAX_FRAME_BYTES)?;
     let listener = (TcpListener::bind(listen_address).await)
         .map_err(|error| IndexerError::Listen(listen_address, error))?;
     let client = Client::connect(&profile, client_options).await?;
     let lineage = client.get_lineage().await?;
+    let partition = client.get_partition(partition_index, partition_count)?;
     let progress = watch::Sender::new(Progress {
         generation: 0,
         indexed_block: Ok(BlockNumber(0)),
         gaps: Gaps::default(),
     });
-    let writer = Arc::new(Mutex::new(IndexWriter::new(Arc::clone(&store), lineage)));
-    let indexer = Arc::new(Indexer { client, lineage, store, writer, progress });
+    let owner = compute_store_owner(lineage, partition);
+    let writer = Arc::new(Mutex::new(IndexWriter::new(Arc::clone(&store), owner)));
+    let indexer = Arc::new(Indexer { client, lineage, partition, store, writer, progress });
     let mut integrity_checks = std::pin::pin!(follower::repeat_integrity_check(&indexer));
     tokio::select! {
         result = indexer.open_store() => result?,
@@ -154,13 +180,12 @@ pub async fn run_indexer(settings: IndexerSettings) -> Result<(), IndexerError> 
     }
 
     let register_and_follow = async {
-        // A wrong address or certificate must not replace a working indexer's registration.
+        // A wrong address or certificate must not enter the configuration.
         (endpoint.connect_to_host(&advertised_address).await)
             .map_err(|error| IndexerError::Advertise(advertised_address.clone(), error))?;
-        tokio::select! {
-            result = follower::follow_feed(&indexer) => result,
-            result = registration::maintain_registration(&indexer, &advertised_address) => result,
-        }
+        let register =
+            async { Ok(registration::register_indexer(&indexer, &advertised_address).await?) };
+        tokio::try_join!(follower::follow_feed(&indexer), register).map(drop)
     };
     tokio::select! {
         result = register_and_follow => result,

@@ -1,12 +1,14 @@
 //! Translates a query's period and cursor into a scan of the store.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
 use mergeledger_protocol::client::LostBlocks;
 use mergeledger_protocol::index::{
-    IndexAnswer, IndexQuery, MAX_PAGE_SIZE, Order, PageRequest, PastBalance, Period, RowPosition,
+    EntrySum, IndexAnswer, IndexQuery, Order, PageEnd, PageRequest, PartitionPage, Period,
+    RowPosition,
 };
-use mergeledger_types::{AccountId, BlockNumber};
+use mergeledger_types::{BlockNumber, Partition};
 
 use crate::gaps::Gaps;
 use crate::store::{Scan, Store, StoreError};
@@ -24,14 +26,13 @@ pub struct IndexReader<'a> {
     /// Later rows may belong to an unfinished write.
     pub(crate) indexed_block: BlockNumber,
     pub(crate) gaps: Gaps,
-    /// The queried account's balance in the ledger, at an indexed block. A balance after a gap needs it.
-    pub(crate) ledger_balance: Option<PastBalance>,
+    pub(crate) partition: Partition,
 }
 
 impl<'a> IndexReader<'a> {
-    /// For an index without lost blocks.
+    /// For an index of the whole feed without lost blocks.
     pub fn new(store: &'a dyn Store, indexed_block: BlockNumber) -> Self {
-        Self { store, indexed_block, gaps: Gaps::default(), ledger_balance: None }
+        Self { store, indexed_block, gaps: Gaps::default(), partition: Partition::WHOLE }
     }
 
     pub fn answer_query(
@@ -41,25 +42,22 @@ impl<'a> IndexReader<'a> {
     ) -> Result<IndexAnswer, QueryError> {
         let blocks = self.resolve_period(period)?;
         Ok(match query {
-            IndexQuery::GetBalance(account) => {
-                let block = *blocks.end();
-                IndexAnswer::Balance(PastBalance {
-                    block,
-                    balance: self.get_balance(account, block)?,
-                })
-            }
+            IndexQuery::SumEntries(account) => IndexAnswer::Sum(EntrySum {
+                block: *blocks.end(),
+                sum: self.store.get_balance(account, *blocks.end())?,
+                lost_blocks: self.ensure_complete(blocks).err(),
+            }),
             IndexQuery::ListEntries(account, page) => {
                 let scan_rows = |scan| self.store.scan_entries(account, scan);
-                let (rows, next_cursor) =
-                    self.read_page(blocks, page, scan_rows, |row| row.position)?;
-                IndexAnswer::Entries { rows, next_cursor }
+                IndexAnswer::Entries(self.read_page(blocks, page, scan_rows, |row| row.position)?)
             }
             IndexQuery::FindReference(reference, page) => {
                 let scan_rows = |scan| self.store.scan_references(reference, scan);
-                let (rows, next_cursor) =
-                    self.read_page(blocks, page, scan_rows, |row| row.position)?;
-                IndexAnswer::References { rows, next_cursor }
+                IndexAnswer::References(
+                    self.read_page(blocks, page, scan_rows, |row| row.position)?,
+                )
             }
+            IndexQuery::GetProgress | IndexQuery::CheckStore => IndexAnswer::Progress,
         })
     }
 
@@ -87,52 +85,48 @@ impl<'a> IndexReader<'a> {
         self.gaps.iter_overlapping(blocks).next().map_or(Ok(()), Err)
     }
 
-    /// Sums the entries from block 1, or after a gap backwards from `ledger_balance`.
-    fn get_balance(&self, account: AccountId, block: BlockNumber) -> Result<i64, QueryError> {
-        let sum = self.store.get_balance(account, block)?;
-        let Err(lost) = self.ensure_complete(BlockNumber(0)..=block) else { return Ok(sum) };
-        let known = self.ledger_balance.ok_or(lost)?;
-        self.ensure_complete(block.min(known.block) + 1..=block.max(known.block))?;
-        let known_sum = self.store.get_balance(account, known.block)?;
-        Ok(known.balance.wrapping_add(sum.wrapping_sub(known_sum)))
-    }
-
-    /// A cursor is the position of the next page's first row. A page ends before a gap, and the page
-    /// that would start there fails.
+    /// A page ends before a gap.
     fn read_page<T>(
         &self,
         blocks: RangeInclusive<BlockNumber>,
-        PageRequest { order, cursor, limit }: PageRequest,
+        request: PageRequest,
         scan_rows: impl FnOnce(Scan) -> Result<Vec<T>, StoreError>,
         get_position: impl FnOnce(&T) -> RowPosition,
-    ) -> Result<(Vec<T>, Option<RowPosition>), QueryError> {
+    ) -> Result<PartitionPage<T>, StoreError> {
         let get_start = |block| RowPosition { block, index: 0 };
         let get_end = |block| RowPosition { block, index: u32::MAX };
         let (mut first, mut last) = (get_start(*blocks.start()), get_end(*blocks.end()));
-        match (cursor, order) {
-            (Some(cursor), Order::OldestFirst) => first = first.max(cursor),
-            (Some(cursor), Order::NewestFirst) => last = last.min(cursor),
-            (None, _) => {}
+        let (order, limit) = (request.order, request.get_row_limit());
+        if let Some(cursor) = request.cursor {
+            // Within the cursor's block, another partition's rows are all before or all after it.
+            let (block, position) =
+                (cursor.block, RowPosition { block: cursor.block, index: cursor.index });
+            let (cursor_first, cursor_last) = match self.partition.cmp(&cursor.partition) {
+                Ordering::Less => (get_start(block + 1), get_end(block)),
+                Ordering::Equal => (position, position),
+                Ordering::Greater => (get_start(block), get_end(block.saturating_sub(1))),
+            };
+            match order {
+                Order::OldestFirst => first = first.max(cursor_first),
+                Order::NewestFirst => last = last.min(cursor_last),
+            }
         }
         let mut gaps = self.gaps.iter_overlapping(first.block..=last.block);
         let gap = match order {
-            Order::OldestFirst => gaps.next().map(|lost| {
-                last = get_end(lost.first_block.saturating_sub(1));
-                (lost, get_start(lost.first_block))
-            }),
-            Order::NewestFirst => gaps.next_back().map(|lost| {
-                first = get_start(lost.last_block + 1);
-                (lost, get_end(lost.last_block))
-            }),
+            Order::OldestFirst => {
+                gaps.next().inspect(|lost| last = get_end(lost.first_block.saturating_sub(1)))
+            }
+            Order::NewestFirst => {
+                gaps.next_back().inspect(|lost| first = get_start(lost.last_block + 1))
+            }
         };
-        let limit = limit.clamp(1, MAX_PAGE_SIZE);
         let scan = Scan { first, last, order, limit: limit + 1 };
         let mut rows = if first <= last { scan_rows(scan)? } else { Vec::new() };
-        if let Some((lost, _)) = gap.filter(|_| rows.is_empty()) {
-            return Err(lost.into());
-        }
-        let next_cursor = rows.get(limit as usize).map(get_position).or(gap.map(|gap| gap.1));
+        let next_row = rows.get(limit as usize).map(get_position).map(PageEnd::NextRow);
         rows.truncate(limit as usize);
-        Ok((rows, next_cursor))
+        Ok(PartitionPage {
+            rows,
+            end: next_row.or(gap.map(PageEnd::Gap)).unwrap_or(PageEnd::Complete),
+        })
     }
 }

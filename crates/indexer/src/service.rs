@@ -2,19 +2,20 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
-use mergeledger_client::{ClientError, Consistency};
+use mergeledger_client::ClientError;
 use mergeledger_protocol::client::REVOCATION_LEASE;
 use mergeledger_protocol::index::{
-    IndexQuery, IndexRejection, IndexRequest, IndexResponse, PastBalance,
+    IndexAnswer, IndexQuery, IndexRejection, IndexRequest, IndexResponse,
 };
 use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::{Connection, Endpoint};
-use mergeledger_types::{AccountId, BlockNumber, Principal};
+use mergeledger_types::Principal;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::integrity::SharedCheck;
 use crate::queries::QueryError;
 use crate::store::{Store, StoreError};
 use crate::{IndexReader, Indexer, Progress};
@@ -31,6 +32,7 @@ struct Service {
     indexer: Arc<Indexer>,
     endpoint: Endpoint,
     query_permits: Semaphore,
+    integrity_check: SharedCheck,
     /// When the last successful fetch of the configuration started. Locked during a fetch.
     config_fetch_time: Mutex<Option<Instant>>,
 }
@@ -44,6 +46,7 @@ pub(crate) async fn accept_connections(
         indexer: Arc::clone(indexer),
         endpoint: endpoint.clone(),
         query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+        integrity_check: SharedCheck::new(indexer.store.get_min_check_interval()),
         config_fetch_time: Mutex::new(None),
     });
     let mut connections = JoinSet::new();
@@ -61,13 +64,6 @@ pub(crate) async fn accept_connections(
     }
 }
 
-/// The request of `IndexClient::get_indexed_block`, which reveals only a block number. It must work without
-/// a quorum, or another indexer would take an outage of the cluster for a failure of this one.
-fn is_progress_probe(request: &IndexRequest) -> bool {
-    matches!(request.query, IndexQuery::GetBalance(AccountId(0)))
-        && request.period.last_block == Some(BlockNumber(0))
-}
-
 impl Service {
     async fn serve_connection(
         self: Arc<Self>,
@@ -77,8 +73,8 @@ impl Service {
             self.endpoint.accept(stream).await?;
         while let Some(frame) = timeout(IDLE_TIMEOUT, reader.read_frame()).await?? {
             let mut response = Err(IndexRejection::Revoked);
-            let request = decode(&frame)?;
-            let needs_lease = !is_progress_probe(&request);
+            let request: IndexRequest = decode(&frame)?;
+            let needs_lease = !request.query.is_probe();
             if !self.is_revoked(&principal, needs_lease).await? {
                 let answer = self.answer_request(request).await;
                 // The request may have waited for its block or for the store.
@@ -120,35 +116,17 @@ impl Service {
             .inspect_err(|error| tracing::warn!(%error, "cannot confirm the revoked certificates"))
     }
 
-    async fn read_ledger_balance(
-        &self,
-        account: AccountId,
-        min_block: BlockNumber,
-    ) -> Result<PastBalance, IndexRejection> {
-        let min_block = self.indexer.client.find_unskipped_block(min_block);
-        let answer =
-            (self.indexer.client.read_accounts(&[account], Consistency::AtLeast(min_block)).await)
-                .map_err(|error| {
-                    IndexRejection::Store(format!("it lacks lost blocks, and {error}"))
-                })?;
-        let balance = answer.accounts[0].as_ref().map_or(0, |account| account.balance);
-        Ok(PastBalance { block: answer.block, balance })
-    }
-
     async fn answer_request(&self, request: IndexRequest) -> IndexResponse {
-        let IndexRequest { lineage, min_block, wait_time, period, query } = request;
+        let IndexRequest { lineage, partition, min_block, wait_time, period, query } = request;
         let indexer = &self.indexer;
         if lineage != indexer.lineage {
             return Err(IndexRejection::OtherLineage(indexer.lineage));
         }
-        let config = indexer.client.get_cached_config();
-        config.check_min_block(min_block).map_err(IndexRejection::BlocksLost)?;
-        // An index that is being rebuilt would otherwise omit the rows between its end and the cursor.
-        let mut min_block =
-            query.get_cursor().map_or(min_block, |cursor| cursor.block.max(min_block));
+        if partition != indexer.partition {
+            return Err(IndexRejection::OtherPartition(indexer.partition));
+        }
         let deadline = Instant::now() + wait_time.min(IDLE_TIMEOUT);
         let (mut progress, mut min_generation) = (indexer.progress.subscribe(), 0);
-        let mut ledger_balance = None;
         loop {
             let is_ready = |progress: &Progress| {
                 progress.generation >= min_generation && progress.includes_block(min_block)
@@ -159,36 +137,33 @@ impl Service {
             if indexed_block < min_block {
                 return Err(IndexRejection::Behind { indexed_block, min_block });
             }
-            if let (IndexQuery::GetBalance(account), None) = (query, ledger_balance)
-                && let Some(lost_block) = gaps.get_last_block()
-                && period.last_block.is_none_or(|block| block >= lost_block)
-            {
-                let known = self.read_ledger_balance(account, lost_block).await?;
-                (ledger_balance, min_block) = (Some(known), min_block.max(known.block));
-                continue;
+            if query == IndexQuery::GetProgress {
+                return Ok((indexed_block, IndexAnswer::Progress));
             }
-            let _permit = self.query_permits.acquire().await;
-            // The check comes last, so that it covers a loss during the query.
-            let read_and_check = move |store: &dyn Store| {
-                let reader = IndexReader { store, indexed_block, gaps, ledger_balance };
-                let answer = reader.answer_query(period, query);
-                store.check_integrity()?;
-                answer
+            let read_rows = move |store: &dyn Store| {
+                IndexReader { store, indexed_block, gaps, partition }.answer_query(period, query)
             };
-            let mut result = indexer.access_store(read_and_check).await;
-            if progress.borrow().generation != generation {
-                result = Err(StoreError::Changed("it failed during the query".to_owned()).into());
-            }
-            match result {
-                Ok(answer) => return Ok((indexed_block, answer)),
-                Err(QueryError::BlocksLost(blocks)) => {
-                    return Err(IndexRejection::BlocksLost(blocks));
+            let permit = self.query_permits.acquire().await;
+            let answer = indexer.access_store(read_rows).await;
+            drop(permit);
+            // The check comes last, so that it covers a loss during the query.
+            let check = indexer.access_store(|store| store.check_integrity());
+            let check_result = self.integrity_check.run_check(check).await;
+            let error = match (check_result, answer) {
+                _ if progress.borrow().generation != generation => {
+                    StoreError::Changed("it failed during the query".to_owned()).into()
                 }
-                Err(QueryError::Store(StoreError::Changed(_))) if Instant::now() < deadline => {
-                    min_generation = generation + 1;
+                (Err(error), _) => error,
+                (Ok(()), Err(QueryError::Store(error))) => error.into(),
+                (Ok(()), Err(QueryError::BlocksLost(lost))) => {
+                    return Err(IndexRejection::BlocksLost(lost));
                 }
-                Err(error) => return Err(IndexRejection::Store(error.to_string())),
+                (Ok(()), Ok(answer)) => return Ok((indexed_block, answer)),
+            };
+            if !matches!(*error, StoreError::Changed(_)) || Instant::now() >= deadline {
+                return Err(IndexRejection::Store(error.to_string()));
             }
+            min_generation = generation + 1;
         }
     }
 }

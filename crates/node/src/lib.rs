@@ -59,6 +59,5 @@ pub use node::{Node, NodeOptions, Outputs};
 pub use outgoing::ConnectionId;
 pub use peer_contact::KEEPALIVE_INTERVAL;
 pub use replica::RarePaths;
-pub use requests::IndexerProbe;
 pub use scrub::ScrubLimits;
 pub use task_work::TaskWork;

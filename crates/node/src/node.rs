@@ -61,7 +61,6 @@ pub struct Outputs {
     /// The driver drops frames for connections that have closed.
     pub response_frames: Vec<(ConnectionId, ResponseFrame)>,
     pub jobs: Vec<Job>,
-    pub indexer_probes: Vec<crate::IndexerProbe>,
     pub legacy_reads: Vec<crate::LegacyRead>,
     /// The latest time for the next poll.
     pub next_deadline: MonotonicTime,
@@ -218,11 +217,6 @@ impl Node {
         }
     }
 
-    pub fn handle_probe_result(&mut self, key: u64, indexed_block: Option<BlockNumber>) {
-        let response = Response::IndexedBlock(indexed_block);
-        self.requests.control.answer_request(key, response, &mut self.context);
-    }
-
     /// The caller of the batch gets an error in `states` as its response.
     pub fn handle_legacy_read(
         &mut self,
@@ -302,15 +296,8 @@ impl Node {
             // No vote, response or job leaves the node any more.
             let (peer_frames, next_deadline) =
                 exit.poll(self.sequencer.get_lineage(), &self.context)?;
-            let (response_frames, jobs, indexer_probes, legacy_reads) = Default::default();
-            return Ok(Outputs {
-                peer_frames,
-                response_frames,
-                jobs,
-                indexer_probes,
-                legacy_reads,
-                next_deadline,
-            });
+            let (response_frames, jobs, legacy_reads) = Default::default();
+            return Ok(Outputs { peer_frames, response_frames, jobs, legacy_reads, next_deadline });
         }
         self.requests.reset_poll_limits();
         self.requests.gate.record_poll(now);
@@ -343,7 +330,6 @@ impl Node {
                 &mut self.context,
             ),
             jobs,
-            indexer_probes: std::mem::take(&mut self.requests.indexer_probes),
             legacy_reads: std::mem::take(&mut self.requests.legacy_reads),
             next_deadline: self.get_next_deadline(),
         })

@@ -198,7 +198,6 @@ fn estimate_response_bytes(response: &Response) -> usize {
         Response::CurrentBlock(_)
         | Response::Administered
         | Response::CommandOutdated
-        | Response::IndexedBlock(_)
         | Response::Pong
         | Response::Rejected(_) => 0,
     };

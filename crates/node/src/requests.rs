@@ -10,7 +10,7 @@ use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_sequencer::{CommandRequest, Sequencer};
-use mergeledger_types::{Lineage, Principal, Role, ShardId};
+use mergeledger_types::{Principal, Role, ShardId};
 
 use crate::archive::Archiver;
 use crate::backup::Restore;
@@ -34,21 +34,11 @@ const MAX_UNMETERED_REQUEST_COUNT: usize = 256;
 /// A `GetTrace` counts as this many unmetered requests.
 const TRACE_REQUEST_WEIGHT: usize = 64;
 
-/// The driver asks the indexer at `address` for its progress, and passes the result with `key` to
-/// [`crate::Node::handle_probe_result`]. Otherwise the request expires.
-pub struct IndexerProbe {
-    pub key: u64,
-    pub address: String,
-    pub lineage: Lineage,
-}
-
 pub(crate) struct RequestHandler {
     pub credits: Credits,
     pub load_meter: LoadMeter,
     pub control: ControlRequests,
     pub gate: RevocationGate,
-    /// Since the last poll.
-    pub indexer_probes: Vec<IndexerProbe>,
     /// Since the last poll.
     pub legacy_reads: Vec<LegacyRead>,
     validator: BatchValidator,
@@ -80,7 +70,6 @@ impl RequestHandler {
             load_meter: LoadMeter::default(),
             control: ControlRequests::default(),
             gate: RevocationGate::default(),
-            indexer_probes: Vec::new(),
             legacy_reads: Vec::new(),
             validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
@@ -189,7 +178,6 @@ impl RequestHandler {
             | Request::AdministerAt { .. }
             | Request::PermitFounding
             | Request::Restore(_)
-            | Request::ProbeIndexer { .. }
                 if role < Role::Admin =>
             {
                 return Err(Rejection::Forbidden { required_role: Role::Admin });
@@ -230,18 +218,6 @@ impl RequestHandler {
                 roles
                     .sequencer
                     .request_current_block(self.control.register_request(address, context.now)?);
-            }
-            Request::ProbeIndexer { address: indexer_address } => {
-                *unmetered_count += 1;
-                // A node connects to no address that a request alone names.
-                if context.feed.config.find_indexer_address() != Some(&indexer_address) {
-                    return Err(Rejection::Invalid(
-                        "address is not the registered indexer's".into(),
-                    ));
-                }
-                let lineage = roles.sequencer.get_lineage().ok_or(Rejection::Unavailable)?;
-                let key = self.control.register_request(address, context.now)?;
-                self.indexer_probes.push(IndexerProbe { key, address: indexer_address, lineage });
             }
             Request::Query { shard, block, query } => {
                 let query = PendingQuery {

@@ -75,7 +75,6 @@ impl RevocationGate {
             Request::GetStatus
             | Request::GetConfig
             | Request::GetTrace(_)
-            | Request::ProbeIndexer { .. }
             | Request::PermitFounding
             | Request::Restore(_) => Ok(context.feed.is_registered()
                 || sequencer.knows_all_revocations()
@@ -153,7 +152,6 @@ fn estimate_memory_bytes(request: &Request) -> usize {
             query: Query::ReadAccounts(ids) | Query::ExportPayments { accounts: ids, .. },
             ..
         } => size_of_val(&ids[..]),
-        Request::ProbeIndexer { address } => address.len(),
         Request::Restore(request) => mergeledger_protocol::extensible::encode(request).len(),
         _ => 0,
     };

@@ -91,10 +91,6 @@ pub enum Request {
         command: AdminCommand,
         base_version: u64,
     },
-    /// Has the node ask the indexer for its progress. `address` must be the registered one.
-    ProbeIndexer {
-        address: String,
-    },
 }
 
 /// A replica that has not finished the named block waits for it, or answers `Unavailable`.
@@ -172,8 +168,6 @@ pub enum Response {
     },
     /// The `base_version` of an `AdministerAt` is too old. Another copy of it may have applied.
     CommandOutdated,
-    /// The block through which the index is complete. `None` if the node got no answer with a block.
-    IndexedBlock(Option<BlockNumber>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,12 +184,8 @@ impl RequestFrame {
     /// Replaces the requests that client protocol `version` lacks.
     pub fn convert_to_version(&mut self, version: u16) {
         for (_, request) in self.requests.iter_mut().filter(|_| version < 4) {
-            match request {
-                Request::AdministerAt { command, .. } => {
-                    *request = Request::Administer(command.clone());
-                }
-                Request::ProbeIndexer { .. } => *request = Request::Ping,
-                _ => {}
+            if let Request::AdministerAt { command, .. } = request {
+                *request = Request::Administer(command.clone());
             }
         }
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backup::Origin;
 use crate::early_cuts::{IntervalActivation, count_intervals};
+use crate::index::{IndexerList, IndexerRecord};
 use crate::placement::order_shards;
 use crate::regions::RowRegions;
 use crate::rules::{RulesActivation, RulesVersion};
@@ -51,9 +52,8 @@ pub struct ClusterConfig {
     /// Append-only, so that any later configuration can replay a block.
     #[serde(default)]
     pub rules: Vec<RulesActivation>,
-    /// `host:port` of the indexer that started last.
-    #[serde(default)]
-    pub indexer_address: Option<String>,
+    #[serde(default, alias = "indexer_address")]
+    pub indexers: IndexerList,
     /// Overrides the default of [`Self::get_id_window`]. Outcomes depend on it, so it never changes.
     #[serde(default)]
     pub id_window_block_count: Option<u64>,
@@ -146,7 +146,7 @@ pub enum AdminCommand {
     /// Lets a sequencer recovery without a quorum proceed without this node.
     DeclareNodeLost(NodeId),
     RecordCertificate(CertificateRecord),
-    /// `None` unregisters the indexer.
+    /// Replaces all indexers with one of the whole feed, or with none.
     SetIndexer {
         address: Option<String>,
     },
@@ -156,6 +156,11 @@ pub enum AdminCommand {
     Seal,
     /// Lets the cluster go on without the archive's newest head.
     DeclareArchiveGone,
+    /// Replaces another record of the same address.
+    AddIndexer(IndexerRecord),
+    RemoveIndexer {
+        address: String,
+    },
     /// Governs the blocks that are cut after it. See [`crate::early_cuts`].
     SetMinBlockInterval(Duration),
     SetRowRegions(RowRegions),
@@ -207,7 +212,7 @@ impl ClusterConfig {
             tokens: Vec::new(),
             revoked_certificates: Vec::new(),
             certificates: Vec::new(),
-            indexer_address: None,
+            indexers: IndexerList::default(),
             id_window_block_count: None,
             origin: None,
             earlier_gaps: Vec::new(),
@@ -271,10 +276,6 @@ impl ClusterConfig {
     /// Returns the limit of each shard, above which it refuses holds as `too_many_holds`.
     pub fn get_max_open_hold_count(&self) -> u32 {
         self.max_open_holds_per_shard.unwrap_or(DEFAULT_MAX_OPEN_HOLD_COUNT)
-    }
-
-    pub fn find_indexer_address(&self) -> Option<&str> {
-        self.indexer_address.as_deref()
     }
 
     pub fn get_timing(&self) -> Timing {

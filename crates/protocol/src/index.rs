@@ -1,16 +1,23 @@
 //! The messages between a client and the indexer. A connection carries one request at a time.
 
+mod list;
+
 use std::time::Duration;
 
-use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, Memo, PaymentId};
+use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, Memo, Partition, PaymentId};
 use serde::{Deserialize, Serialize};
+
+pub use self::list::{IndexerList, IndexerRecord};
+use crate::client::LostBlocks;
 
 /// The indexer reduces a larger [`PageRequest::limit`] to this.
 pub const MAX_PAGE_SIZE: u32 = 10_000;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexRequest {
     pub lineage: Lineage,
+    /// The answer has only this partition's rows.
+    pub partition: Partition,
     /// The index must be complete through this block.
     pub min_block: BlockNumber,
     /// The longest wait for `min_block`.
@@ -18,25 +25,6 @@ pub struct IndexRequest {
     pub period: Period,
     pub query: IndexQuery,
 }
-
-impl IndexRequest {
-    /// Creates a request whose answer reveals only the indexed block.
-    pub fn create_progress_probe(lineage: Lineage, wait_time: Duration) -> Self {
-        let (query, period) = PROGRESS_PROBE;
-        Self { lineage, min_block: BlockNumber(0), wait_time, period, query }
-    }
-}
-
-/// Reads the balance of an empty period, which is always 0.
-pub const PROGRESS_PROBE: (IndexQuery, Period) = (
-    IndexQuery::GetBalance(AccountId(0)),
-    Period {
-        first_block: None,
-        last_block: Some(BlockNumber(0)),
-        start_time: None,
-        end_time: None,
-    },
-);
 
 /// The blocks that satisfy every given bound. Times are microseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,16 +39,24 @@ pub struct Period {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexQuery {
     ListEntries(AccountId, PageRequest),
-    /// Returns the balance at the end of the period.
-    GetBalance(AccountId),
+    SumEntries(AccountId),
     FindReference(u128, PageRequest),
+    /// Returns only the indexed block, without a read of the store.
+    GetProgress,
+    /// Like `GetProgress`, after an integrity check of the store.
+    CheckStore,
 }
 
 impl IndexQuery {
-    pub fn get_cursor(&self) -> Option<RowPosition> {
+    /// The answer to a probe reveals only the indexed block.
+    pub fn is_probe(&self) -> bool {
+        matches!(self, Self::GetProgress | Self::CheckStore)
+    }
+
+    pub fn get_cursor(&self) -> Option<PageCursor> {
         match self {
             Self::ListEntries(_, page) | Self::FindReference(_, page) => page.cursor,
-            Self::GetBalance(_) => None,
+            Self::SumEntries(_) | Self::GetProgress | Self::CheckStore => None,
         }
     }
 }
@@ -69,8 +65,23 @@ impl IndexQuery {
 pub struct PageRequest {
     pub order: Order,
     /// The `next_cursor` of the previous page.
-    pub cursor: Option<RowPosition>,
+    pub cursor: Option<PageCursor>,
     pub limit: u32,
+}
+
+impl PageRequest {
+    pub fn get_row_limit(&self) -> u32 {
+        self.limit.clamp(1, MAX_PAGE_SIZE)
+    }
+}
+
+/// The first row of a page. Among the partitions of one count, its order is that of the feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageCursor {
+    pub block: BlockNumber,
+    pub partition: Partition,
+    /// As in [`RowPosition`].
+    pub index: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +90,7 @@ pub enum Order {
     OldestFirst,
 }
 
-/// Derived from the feed's order, so it is equal in every index of a ledger.
+/// Derived from the feed's order, so it is equal in every index of one partition of a ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RowPosition {
     pub block: BlockNumber,
@@ -91,9 +102,34 @@ pub type IndexResponse = Result<(BlockNumber, IndexAnswer), IndexRejection>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexAnswer {
-    Entries { rows: Vec<Entry>, next_cursor: Option<RowPosition> },
-    Balance(PastBalance),
-    References { rows: Vec<ReferenceRow>, next_cursor: Option<RowPosition> },
+    Entries(PartitionPage<Entry>),
+    Sum(EntrySum),
+    References(PartitionPage<ReferenceRow>),
+    Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionPage<T> {
+    pub rows: Vec<T>,
+    pub end: PageEnd,
+}
+
+/// What follows a page's rows in the period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PageEnd {
+    Complete,
+    NextRow(RowPosition),
+    Gap(LostBlocks),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntrySum {
+    /// The period's last block.
+    pub block: BlockNumber,
+    /// Of all stored entries through `block`, also of those before the period. It wraps.
+    pub sum: i64,
+    /// The first ones within the period.
+    pub lost_blocks: Option<LostBlocks>,
 }
 
 /// One account's side of a committed leg, sweep, mint, burn or opening balance.
@@ -174,5 +210,7 @@ pub enum IndexRejection {
     #[error("the indexer's store failed: {0}")]
     Store(String),
     #[error(transparent)]
-    BlocksLost(crate::client::LostBlocks),
+    BlocksLost(LostBlocks),
+    #[error("the indexer follows {0}, which is not the one that the read needs")]
+    OtherPartition(Partition),
 }

@@ -64,7 +64,9 @@ fn find_subject(command: &AdminCommand) -> Option<Subject> {
             Some(Subject::Nodes)
         }
         AdminCommand::DeclareNodeLost(node) => Some(Subject::Registration(*node)),
-        AdminCommand::SetIndexer { .. } => Some(Subject::Indexer),
+        AdminCommand::SetIndexer { .. }
+        | AdminCommand::AddIndexer(_)
+        | AdminCommand::RemoveIndexer { .. } => Some(Subject::Indexer),
         AdminCommand::SetMinBlockInterval(_) => Some(Subject::MinBlockInterval),
         // Its client may know only a node file's configuration.
         AdminCommand::DeclareArchiveGone => None,

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord, describe_removed_node_id,
 };
+use mergeledger_protocol::index::{IndexerList, IndexerRecord};
 use mergeledger_types::{AssetId, NodeId};
 
 use crate::ownership::start_sealing;
@@ -18,6 +19,7 @@ const MAX_ASSET_SCALE: u8 = 18;
 const MAX_NAME_BYTES: usize = 255;
 /// Bounds each list of the configuration, which every node and client holds in memory.
 const MAX_LIST_LENGTH: usize = 10_000;
+const MAX_INDEXER_COUNT: usize = 256;
 const MAX_ROW_COUNT: usize = 5;
 
 /// The checks that need no state. They bound the size of a command before it enters the log.
@@ -35,7 +37,9 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         | AdminCommand::RevokeCertificate { name } => {
             validate_text("certificate name", name, MAX_NAME_BYTES)
         }
-        AdminCommand::SetIndexer { address: Some(address) } => {
+        AdminCommand::SetIndexer { address: Some(address) }
+        | AdminCommand::AddIndexer(IndexerRecord { address, .. })
+        | AdminCommand::RemoveIndexer { address } => {
             validate_text("indexer address", address, MAX_NAME_BYTES)
         }
         AdminCommand::AddNode(NodeRecord { address, .. }) => {
@@ -105,10 +109,16 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             Ok(())
         }
         AdminCommand::SetIndexer { address } => {
-            if state.config.indexer_address != *address {
-                state.edit_config().indexer_address.clone_from(address);
+            edit_indexers(state, |indexers| *indexers = IndexerList::from_address(address.clone()))
+        }
+        AdminCommand::AddIndexer(record) => {
+            if !record.partition.is_valid(state.config.get_shard_count()) {
+                return Err(format!("the cluster has no {}", record.partition));
             }
-            Ok(())
+            edit_indexers(state, |indexers| indexers.add_record(record.clone()))
+        }
+        AdminCommand::RemoveIndexer { address } => {
+            edit_indexers(state, |indexers| indexers.remove_address(address))
         }
         AdminCommand::ArchiveThrough(block) => {
             let requested_block = &mut Arc::make_mut(&mut state.archive).requested_block;
@@ -240,6 +250,18 @@ fn start_node_removal(state: &mut State, node: NodeId) -> Result<(), String> {
     state.removing_nodes.insert(node);
     for record in state.edit_config().nodes.iter_mut().filter(|record| record.id == node) {
         record.accepts_replicas = false;
+    }
+    Ok(())
+}
+
+fn edit_indexers(state: &mut State, edit: impl FnOnce(&mut IndexerList)) -> Result<(), String> {
+    let mut indexers = state.config.indexers.clone();
+    edit(&mut indexers);
+    if indexers.iter().len() > MAX_INDEXER_COUNT {
+        return Err(format!("the cluster has {MAX_INDEXER_COUNT} indexers; unregister one first"));
+    }
+    if indexers != state.config.indexers {
+        state.edit_config().indexers = indexers;
     }
     Ok(())
 }

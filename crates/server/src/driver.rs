@@ -10,7 +10,6 @@ use mergeledger_types::MonotonicTime;
 use tokio::sync::mpsc;
 
 use crate::clients::ClientHandle;
-use crate::indexer_prober::IndexerProber;
 use crate::input::Input;
 use crate::legacy_reader::LegacyReader;
 use crate::metrics::ServerStatus;
@@ -32,7 +31,6 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     peers: PeerLinks,
     workers: WorkerPool,
-    prober: IndexerProber,
     legacy_reader: Arc<LegacyReader>,
     clients: HashMap<ConnectionId, ClientHandle>,
     next_revocation_check: MonotonicTime,
@@ -47,7 +45,6 @@ impl Driver {
         clock_origin: Instant,
         peers: PeerLinks,
         workers: WorkerPool,
-        prober: IndexerProber,
         legacy_reader: Arc<LegacyReader>,
     ) -> Self {
         let clients = HashMap::new();
@@ -56,7 +53,6 @@ impl Driver {
             clock_origin,
             peers,
             workers,
-            prober,
             legacy_reader,
             clients,
             next_revocation_check: MonotonicTime::default(),
@@ -120,7 +116,6 @@ impl Driver {
                 self.running_job_count -= usize::from(result.is_last);
                 self.node.handle_job_result(now, result);
             }
-            Input::ProbeResult(key, block) => self.node.handle_probe_result(key, block),
             Input::LegacyRead(read, states) => self.node.handle_legacy_read(*read, states),
             Input::StatusRequest(reply) => {
                 reply.send(self.collect_status()).ok();
@@ -146,7 +141,6 @@ impl Driver {
             self.running_job_count += 1;
             self.workers.submit_job(job);
         }
-        outputs.indexer_probes.into_iter().for_each(|probe| self.prober.spawn_probe(probe));
         outputs.legacy_reads.into_iter().for_each(|read| self.legacy_reader.spawn_read(read));
         if !outputs.peer_frames.is_empty() {
             self.peers.update_known_nodes(self.node.get_known_nodes());

@@ -34,8 +34,6 @@ pub(crate) enum Input {
     RequestFrame(ConnectionId, RequestFrame, OwnedSemaphorePermit),
     ClientDisconnected(ConnectionId),
     JobResult(JobResult),
-    /// The key of an `IndexerProbe`, and the indexed block.
-    ProbeResult(u64, Option<BlockNumber>),
     LegacyRead(Box<LegacyRead>, Result<LegacyStates, Rejection>),
     StatusRequest(oneshot::Sender<ServerStatus>),
     BackupSourceRequest(oneshot::Sender<Option<BackupSource>>),

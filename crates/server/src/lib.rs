@@ -11,7 +11,6 @@ mod duration_setting;
 mod error;
 mod gateway;
 mod http;
-mod indexer_prober;
 mod input;
 mod legacy_reader;
 mod listener;

@@ -18,7 +18,6 @@ use crate::backup::{create_restorer, spawn_uploader};
 use crate::connection_table::ConnectionTable;
 use crate::driver::Driver;
 use crate::http::{HttpApi, serve_http};
-use crate::indexer_prober::IndexerProber;
 use crate::input::{Input, InputSender, create_input_queue};
 use crate::legacy_reader::LegacyReader;
 use crate::listener::{accept_connections, bind_listener};
@@ -75,12 +74,11 @@ pub fn run_node(file: &NodeFile, api: HttpApi, profile: Profile) -> Result<(), S
 
     let workers = WorkerPool::start(core_count, &inputs)?;
     let bulk_connection_count = (core_count / 2).min(MAX_BULK_CONNECTION_COUNT);
-    let prober = IndexerProber::new(endpoint.clone(), inputs.clone(), network.clone());
     let legacy_reader = LegacyReader::new(profile, inputs.clone(), http_runtime.handle().clone());
     let peers = PeerLinks::new(file.id, endpoint, inputs, network.clone(), bulk_connection_count);
     // As a task, the loop runs after the readers that the same wake-up made ready.
-    let event_loop = Driver::new(node, clock_origin, peers, workers, prober, legacy_reader)
-        .run_event_loop(receiver);
+    let event_loop =
+        Driver::new(node, clock_origin, peers, workers, legacy_reader).run_event_loop(receiver);
     let result = event_runtime.block_on(event_runtime.spawn(event_loop));
     // Dropping a runtime would wait for its blocking tasks, such as a DNS lookup.
     let runtimes = [event_runtime, http_runtime].into_iter().chain(network_pool);

@@ -44,9 +44,18 @@ impl Partition {
         self.count
     }
 
+    /// Yields all partitions of this one's count.
+    pub fn iter_siblings(self) -> impl Iterator<Item = Self> {
+        (0..self.count).map(move |index| Self { index, ..self })
+    }
+
+    pub fn is_valid(self, shard_count: ShardCount) -> bool {
+        Self::new(self.index, self.count, shard_count).is_ok()
+    }
+
     /// `shard_count` is the one that [`Self::new`] had. The range is not empty.
     pub fn get_shards(self, shard_count: ShardCount) -> Range<ShardId> {
-        assert!(self.index < self.count && self.count <= shard_count.0, "invalid {self}");
+        assert!(self.is_valid(shard_count), "invalid {self}");
         let get_start = |index| {
             ShardId((u32::from(index) * u32::from(shard_count.0) / u32::from(self.count)) as u16)
         };

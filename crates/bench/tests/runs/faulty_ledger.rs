@@ -59,7 +59,7 @@ impl FaultyLedger {
         let newest_block = self.ledger.get_block();
         let response = match request {
             Request::GetTrace(_) => Response::Trace(Vec::new()),
-            Request::Ping | Request::ProbeIndexer { .. } => Response::Pong,
+            Request::Ping => Response::Pong,
             Request::PermitFounding | Request::Restore(_) => Response::Administered,
             Request::Submit { batch, .. } => {
                 decode_batch(&mut &batch[..], &mut self.operations).unwrap();

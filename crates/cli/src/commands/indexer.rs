@@ -30,17 +30,20 @@ pub struct Arguments {
     /// The address at which gateways and clients reach the indexer [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// Run no indexer, but record that the cluster no longer has one
-    #[arg(long)]
-    unregister: bool,
+    /// Index only this part of the feed, from 0 to --partition-count minus 1
+    #[arg(long, value_name = "INDEX", requires = "partition_count")]
+    partition: Option<u16>,
+    /// The number of parts, each of which needs an indexer with its own store
+    #[arg(long, value_name = "COUNT", requires = "partition")]
+    partition_count: Option<u16>,
+    /// Run no indexer, but remove the one at this address from the cluster's list [default: all]
+    #[arg(long, value_name = "HOST:PORT")]
+    unregister: Option<Option<String>>,
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
-    if arguments.unregister {
-        let command = AdminCommand::SetIndexer { address: None };
-        run_admin_command(&options.connect_client().await?, command).await?;
-        print_result(options, &serde_json::json!({"indexer": null}), "the cluster has no indexer")?;
-        return Ok(ExitStatus::Success);
+    if let Some(address) = arguments.unregister {
+        return unregister_indexers(options, address).await;
     }
     mergeledger_server::ignore_hangup_signal()?;
     let stop_signal = listen_for_stop_signal()?;
@@ -56,11 +59,37 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         store: open_store(&arguments)?,
         listen_address: arguments.listen,
         advertised_address: arguments.advertise.unwrap_or(arguments.listen.to_string()),
+        partition_index: arguments.partition.unwrap_or(0),
+        partition_count: arguments.partition_count.unwrap_or(1),
     };
     tokio::select! {
         result = run_indexer(settings) => result?,
         () = stop_signal => {}
     }
+    Ok(ExitStatus::Success)
+}
+
+async fn unregister_indexers(options: &GlobalOptions, address: Option<String>) -> CommandResult {
+    let client = options.connect_client().await?;
+    let command = match address {
+        Some(address) => {
+            let is_listed = client.get_current_config().await?.indexers.contains_address(&address);
+            ensure!(
+                is_listed,
+                "no indexer has the address {address}; `mergeledger status` lists them"
+            );
+            AdminCommand::RemoveIndexer { address }
+        }
+        None => AdminCommand::SetIndexer { address: None },
+    };
+    run_admin_command(&client, command).await?;
+    let indexers = &client.get_cached_config().indexers;
+    let address = indexers.iter().next().map(|record| &record.address);
+    let text = match indexers.iter().len() {
+        0 => "the cluster has no indexer".to_owned(),
+        count => format!("the cluster has {count} indexers"),
+    };
+    print_result(options, &serde_json::json!({"indexer": address, "indexers": indexers}), text)?;
     Ok(ExitStatus::Success)
 }
 

@@ -1,9 +1,9 @@
 //! The indexer on SQLite: lost rows, other files, other indexers, and its memory.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use mergeledger_client::index::IndexClient;
-use mergeledger_client::{Client, OperationTable, generate_payment_id};
+use mergeledger_client::{OperationTable, generate_payment_id};
 use mergeledger_indexer::compute_checksum;
 use mergeledger_indexer::store::{SqliteStore, Store};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, BodyView, Leg};
@@ -14,6 +14,7 @@ use serde_json::Value;
 use crate::clickhouse::find_free_port;
 use crate::harness::{BackgroundProcess, TIMEOUT, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
+use crate::index_partitions::{PartitionIndexer, is_listed, wait_until_listed};
 use crate::resources::read_peak_resident_kib;
 use crate::statements::run_json_lines;
 
@@ -141,21 +142,8 @@ fn file_of_another_program_is_rejected_unchanged() {
     }
 }
 
-async fn get_indexer_address(client: &Client) -> String {
-    client.get_current_config().await.unwrap().indexer_address.clone().unwrap()
-}
-
-async fn wait_for_indexer_address(client: &Client, expected: &str) {
-    let poll_config = async {
-        while get_indexer_address(client).await != expected {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(TIMEOUT, poll_config).await.expect(expected);
-}
-
-#[tokio::test]
-async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
+#[test]
+fn second_indexer_is_listed_only_after_its_catch_up() {
     let cluster = TestCluster::start(CLUSTER_OPTIONS);
     // The second store is empty, and cannot be written until the trigger is dropped.
     let second_path = cluster.get_directory().join("second.sqlite");
@@ -163,8 +151,6 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     let second_store = open_file(&cluster, "second.sqlite");
     second_store.execute_batch(FAILING_WRITE_TRIGGER).unwrap();
     cluster.import_accounts([(1, 100)]);
-    let client = cluster.connect_client().await;
-    let first_address = get_indexer_address(&client).await;
     let second_address = format!("127.0.0.1:{}", find_free_port());
     let log_path = cluster.get_directory().join("second.log");
     let mut command = cluster.create_command(&format!(
@@ -174,36 +160,28 @@ async fn second_indexer_gets_queries_only_while_it_is_caught_up() {
     wait_until("the second indexer has retried twice", || {
         fs::read_to_string(&log_path).unwrap().matches("indexing failed").count() > 2
     });
-    assert_eq!(get_indexer_address(&client).await, first_address);
+    assert!(!is_listed(&cluster, &second_address));
     assert_statement_amounts(&cluster, &[100]);
 
     second_store.execute_batch("DROP TRIGGER failure").unwrap();
-    wait_for_indexer_address(&client, &second_address).await;
+    wait_until_listed(&cluster, &second_address);
     assert_statement_amounts(&cluster, &[100]);
     drop(second);
-    wait_for_indexer_address(&client, &first_address).await;
     assert_statement_amounts(&cluster, &[100]);
+    cluster.wait_until_healthy();
 }
 
 #[tokio::test]
 async fn read_that_waits_for_a_paused_indexer_moves_to_its_successor() {
-    let cluster = TestCluster::start(CLUSTER_OPTIONS);
-    let client = cluster.connect_client().await;
-    let address = format!("127.0.0.1:{}", find_free_port());
-    let second = BackgroundProcess::spawn(&mut cluster.create_command(&format!(
-        "indexer --profile indexer.toml --sqlite second.sqlite --listen {address}"
-    )));
-    let index = IndexClient::new(client.clone(), 2 * TIMEOUT);
-    let read_across_takeover = async {
-        while client.get_current_config().await.unwrap().indexer_address.as_ref() != Some(&address)
-        {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-        index.get_indexed_block(None).await.unwrap();
-        second.send_signal(Signal::STOP);
-        index.get_indexed_block(Some(client.get_current_block().await.unwrap() + 10)).await
-    };
-    tokio::time::timeout(TIMEOUT, read_across_takeover).await.unwrap().unwrap();
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let first = PartitionIndexer::start(&cluster, 0, 1);
+    let index = IndexClient::new(cluster.connect_client().await, 2 * TIMEOUT);
+    index.get_indexed_block(None).await.unwrap();
+    first.process.as_ref().unwrap().send_signal(Signal::STOP);
+    let read = tokio::spawn(async move { index.get_indexed_block(None).await });
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let _second = PartitionIndexer::start(&cluster, 0, 1);
+    tokio::time::timeout(TIMEOUT, read).await.unwrap().unwrap().unwrap();
 }
 
 #[tokio::test]
@@ -234,23 +212,22 @@ async fn backlog_of_sixteen_leg_payments_takes_bounded_memory() {
 }
 
 #[tokio::test]
-async fn lagging_indexer_replaces_a_failed_one_only_after_its_catch_up() {
+async fn reads_leave_a_lagging_indexer() {
     let cluster = TestCluster::start(CLUSTER_OPTIONS);
     let client = cluster.connect_client().await;
-    let first_address = get_indexer_address(&client).await;
-    let second_address = format!("127.0.0.1:{}", find_free_port());
-    let second = BackgroundProcess::spawn(&mut cluster.create_command(&format!(
-        "indexer --profile indexer.toml --sqlite second.sqlite --listen {second_address}"
-    )));
-    wait_for_indexer_address(&client, &second_address).await;
-    // The first indexer waits for this write lock without an error, as during a long rebuild.
-    let first_store = open_file(&cluster, "index.sqlite");
-    first_store.busy_timeout(TIMEOUT).unwrap();
-    first_store.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let index = IndexClient::new(client.clone(), TIMEOUT).with_independent_reads();
+    index.get_indexed_block(None).await.unwrap();
+    let _second = PartitionIndexer::start(&cluster, 0, 1);
+    // The first indexer stops at the next non-empty block, and still answers.
+    open_file(&cluster, "index.sqlite").execute_batch(FAILING_WRITE_TRIGGER).unwrap();
     cluster.import_accounts([(1, 100)]);
-    drop(second);
-    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
-    assert_eq!(get_indexer_address(&client).await, second_address);
-    drop(first_store);
-    wait_for_indexer_address(&client, &first_address).await;
+    let block = client.get_current_block().await.unwrap();
+    let read_until_current = async {
+        while index.get_indexed_block(Some(BlockNumber(0))).await.unwrap() < block {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            client.get_current_block().await.unwrap();
+        }
+    };
+    tokio::time::timeout(TIMEOUT, read_until_current).await.unwrap();
+    assert_statement_amounts(&cluster, &[100]);
 }

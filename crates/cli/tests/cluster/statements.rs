@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use mergeledger_client::index::{
-    IndexClient, IndexError, IndexRejection, Order, PageRequest, Period, RowPosition,
+    IndexClient, IndexError, IndexRejection, Order, PageCursor, PageRequest, Period,
 };
 use mergeledger_protocol::client::REVOCATION_LEASE;
-use mergeledger_types::{AccountId, BlockNumber, NodeId};
+use mergeledger_types::{AccountId, BlockNumber, NodeId, Partition};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -24,7 +24,7 @@ pub fn run_json_lines(cluster: &TestCluster, arguments: &str) -> Vec<Value> {
 }
 
 /// Returns the rows of all pages. `path` has a query. It retries while the indexer is unavailable.
-fn read_pages(http: &HttpClient, path: &str, field: &str) -> Vec<Value> {
+pub fn read_pages(http: &HttpClient, path: &str, field: &str) -> Vec<Value> {
     let (mut rows, mut cursor) = (Vec::new(), String::new());
     loop {
         let mut page = None;
@@ -237,7 +237,7 @@ async fn indexer_answers_nothing_while_it_cannot_learn_of_revocations() {
 }
 
 #[tokio::test]
-async fn indexer_answers_the_probe_of_another_indexer_without_a_quorum() {
+async fn indexer_answers_a_probe_without_a_quorum() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
     let index = IndexClient::new(cluster.connect_client().await, TIMEOUT);
     let block = index.get_indexed_block(None).await.unwrap();
@@ -247,33 +247,14 @@ async fn indexer_answers_the_probe_of_another_indexer_without_a_quorum() {
 }
 
 #[tokio::test]
-async fn nodes_probe_only_the_registered_indexer() {
-    let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
-    let client = cluster.connect_client().await;
-    let block = IndexClient::new(client.clone(), TIMEOUT).get_indexed_block(None).await.unwrap();
-    let address = client.get_cached_config().indexer_address.clone().unwrap();
-    let probe_indexer = async |is_expected: &dyn Fn(Option<BlockNumber>) -> bool| {
-        while !client.probe_indexer(&address).await.into_iter().any(is_expected) {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(TIMEOUT, probe_indexer(&|result| result >= Some(block))).await.unwrap();
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    assert_eq!(client.probe_indexer(&listener.local_addr().unwrap().to_string()).await, []);
-
-    let pid = cluster.read_manifest()["indexer"]["pid"].as_i64().unwrap();
-    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
-    tokio::time::timeout(TIMEOUT, probe_indexer(&|result| result.is_none())).await.unwrap();
-}
-
-#[tokio::test]
 async fn index_does_not_answer_for_a_block_or_cursor_beyond_its_end() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --indexer");
     let index = IndexClient::new(cluster.connect_client().await, Duration::ZERO);
     let block = BlockNumber(1 << 40);
-    for (cursor, min_block) in
-        [(None, block), (Some(RowPosition { block, index: 0 }), BlockNumber(0))]
-    {
+    for (cursor, min_block) in [
+        (None, block),
+        (Some(PageCursor { block, partition: Partition::WHOLE, index: 0 }), BlockNumber(0)),
+    ] {
         let page = PageRequest { order: Order::NewestFirst, cursor, limit: 1 };
         let result =
             index.list_entries(AccountId(1), Period::default(), page, Some(min_block)).await;

@@ -67,19 +67,6 @@ impl Client {
         self.send_request_to_all_nodes(Request::GetTrace(first_block), extract_traces).await
     }
 
-    /// Has each node probe the registered indexer at `address`. Returns the indexed block or `None` for
-    /// each node that has made the attempt, which one before wire version 4 cannot.
-    #[doc(hidden)]
-    pub async fn probe_indexer(&self, address: &str) -> Vec<Option<BlockNumber>> {
-        let extract_block = |response| match response {
-            Response::IndexedBlock(block) => Ok(block),
-            _ => Err(ClientError::UnexpectedResponse),
-        };
-        let request = Request::ProbeIndexer { address: address.to_owned() };
-        let results = self.send_request_to_all_nodes(request, extract_block).await;
-        results.into_iter().filter_map(|(_, result)| result.ok()).collect()
-    }
-
     /// After success, the cached configuration shows the change. After [`ClientError::Timeout`], the
     /// command may still take effect, but not after a later change of the token, nodes or indexer that it
     /// concerns. A revoked certificate is rejected everywhere 2 s after the revocation.

@@ -257,7 +257,6 @@ impl Task {
             | (Request::Ping, Response::Pong)
             | (Request::Restore(_), Response::Restore(_))
             | (Request::GetTrace(_), Response::Trace(_))
-            | (Request::ProbeIndexer { .. }, Response::IndexedBlock(_) | Response::Pong)
             | (Request::GetStatus, Response::Status(_))
             | (Request::AdministerAt { .. }, Response::Administered | Response::CommandOutdated)
             | (Request::Administer(_) | Request::PermitFounding, Response::Administered) => true,

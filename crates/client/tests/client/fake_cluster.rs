@@ -220,7 +220,6 @@ impl FakeCluster {
             | Request::AdministerAt { .. }
             | Request::Restore(_)
             | Request::PermitFounding
-            | Request::ProbeIndexer { .. }
             | Request::GetTrace(_) => {
                 Response::Rejected(Rejection::Invalid("unsupported command".into()))
             }

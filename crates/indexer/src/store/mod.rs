@@ -5,7 +5,7 @@
 mod clickhouse;
 mod sqlite;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use mergeledger_protocol::index::{Entry, Order, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, BlockNumber, Lineage};
@@ -49,7 +49,7 @@ pub enum StoreError {
     #[error("the store may have lost rows: {0}")]
     Changed(String),
     #[error(
-        "the store is of the lineage {stored}, but the ledger has {actual}; use an empty store"
+        "the store is of another ledger or partition: its owner is {stored}, not {actual}; use an empty store"
     )]
     OtherLineage { stored: Lineage, actual: Lineage },
     #[error("block {0} of the store has rows that the ledger lacks; use an empty store")]
@@ -102,6 +102,9 @@ pub trait Store: Send + Sync {
     /// Fails with [`StoreError::Changed`] if anything but [`Self::write_batch`] may have changed a row
     /// since [`Self::prepare_audit`]. It reads no rows.
     fn check_integrity(&self) -> Result<(), StoreError>;
+
+    /// The least time between the integrity checks that queries cause. Concurrent ones share a check.
+    fn get_min_check_interval(&self) -> Duration;
 
     /// Bounds the memory of a batch of several blocks, and of the blocks that wait behind it.
     fn get_max_batch_bytes(&self) -> usize;

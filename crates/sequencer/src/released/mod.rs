@@ -52,7 +52,7 @@ impl LogConverter {
     pub fn convert_snapshot(state: &mut State) -> Self {
         let config = Arc::make_mut(&mut state.config);
         let replay = ReplayState::extract_records(config);
-        config.indexer_address.take_if(|address| address == NO_INDEXER_ADDRESS);
+        config.indexers.remove_address(NO_INDEXER_ADDRESS);
         config.max_removed_node = state.removed_nodes.last().copied();
         Self { replay }
     }

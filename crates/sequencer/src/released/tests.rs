@@ -79,10 +79,11 @@ fn every_released_command_is_converted() {
 #[test]
 fn snapshot_gets_the_fields_that_replace_conventions() {
     let mut state = create_initial_state();
-    state.edit_config().indexer_address = Some("none".into());
+    state.edit_config().indexers = super::convert_by_name(&Some("none")).unwrap();
+    assert!(state.config.indexers.contains_address("none"));
     state.removed_nodes = [4, 9].map(NodeId).into();
     LogConverter::convert_snapshot(&mut state);
-    assert_eq!(state.config.indexer_address, None);
+    assert_eq!(state.config.indexers.iter().len(), 0);
     assert_eq!(state.config.max_removed_node, Some(NodeId(9)));
 }
 

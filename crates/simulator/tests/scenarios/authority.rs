@@ -104,7 +104,8 @@ fn copy_of_a_command_has_no_effect_after_a_later_change_also_under_a_new_leader(
             }
         }
         let config = ledger.cluster.get_config();
-        assert_eq!((config.tokens.len(), config.find_indexer_address()), (1, Some("new:1")));
+        let addresses = Vec::from_iter(config.indexers.iter().map(|record| &record.address[..]));
+        assert_eq!((config.tokens.len(), addresses), (1, vec!["new:1"]));
     });
 }
 

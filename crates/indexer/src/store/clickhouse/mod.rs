@@ -4,8 +4,8 @@
 //! crashed process can still complete later. Such rows are identical, because they depend only on
 //! the ledger. `ReplacingMergeTree` removes them eventually, and each query until then.
 //!
-//! ClickHouse 18.16 reads and sorts all rows in a query's range. So a scan first finds a short range
-//! in a table of sampled positions. Samples affect only the speed.
+//! ClickHouse 18.16 reads and sorts all rows in a query's range. So the scan of a key with many rows first
+//! finds a short range in a table of sampled positions. Samples affect only the speed.
 
 mod audit;
 mod columns;
@@ -17,6 +17,7 @@ mod resolver;
 mod row;
 mod schema;
 
+use std::collections::HashSet;
 use std::{thread, time::Duration};
 
 use mergeledger_protocol::index::{Entry, Order, ReferenceRow, RowPosition};
@@ -33,12 +34,15 @@ use super::{Scan, Store, StoreError, StoredBlocks};
 use crate::batch::{IndexBatch, sort_entry_keys};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A check takes five queries or more, which cost the server more than a page does.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// An insert takes one thread on each side, so a large batch uses several inserts at once.
 const MAX_CONCURRENT_INSERT_COUNT: usize = 8;
 /// Each insert is a part, and smaller parts take more merges.
 const TARGET_INSERT_ROW_COUNT: usize = 1 << 20;
 /// About six such inserts.
 const MAX_BATCH_BYTES: usize = 256 << 20;
+const MAX_HOT_KEY_COUNT: usize = 1 << 16;
 
 pub struct ClickHouseStore {
     database: Database,
@@ -46,6 +50,8 @@ pub struct ClickHouseStore {
     expected_metadata: Mutex<Option<Metadata>>,
     /// Held from the start of an insert until `expected_metadata` has its parts.
     insert_lock: Mutex<()>,
+    /// The tables and keys of which a scan without samples has found too many rows.
+    hot_keys: Mutex<HashSet<(&'static str, u128)>>,
 }
 
 impl ClickHouseStore {
@@ -55,6 +61,7 @@ impl ClickHouseStore {
             database: Database::new(url, database, REQUEST_TIMEOUT)?,
             expected_metadata: Mutex::default(),
             insert_lock: Mutex::default(),
+            hot_keys: Mutex::default(),
         })
     }
 
@@ -149,17 +156,48 @@ impl ClickHouseStore {
         })
     }
 
-    /// `condition` selects the rows whose first column is `key`.
+    /// `condition` selects the rows whose first column is `key`. Unless the key is hot, one query
+    /// reads all its rows in the range.
     fn scan_rows<T: Row>(
+        &self,
+        table: &'static str,
+        condition: &str,
+        key: u128,
+        scan: Scan,
+        get_position: impl Fn(&T) -> RowPosition,
+    ) -> Result<Vec<T>, StoreError> {
+        if !self.hot_keys.lock().contains(&(table, key)) {
+            let (range, max_count) = (format_range(scan), scan.limit.max(INDEX_GRANULARITY));
+            let source =
+                format!("{table} FINAL PREWHERE {condition} WHERE {range} LIMIT {max_count}");
+            let mut rows = self.database.select_rows(&format_column_names(table), &source)?;
+            if rows.len() < max_count as usize {
+                rows.sort_unstable_by_key(get_position);
+                if scan.order == Order::NewestFirst {
+                    rows.reverse();
+                }
+                rows.truncate(scan.limit as usize);
+                return Ok(rows);
+            }
+            let mut hot_keys = self.hot_keys.lock();
+            if hot_keys.len() == MAX_HOT_KEY_COUNT {
+                hot_keys.clear();
+            }
+            hot_keys.insert((table, key));
+        }
+        self.scan_with_samples(table, condition, key, scan)
+    }
+
+    fn scan_with_samples<T: Row>(
         &self,
         table: &str,
         condition: &str,
         key: u128,
         scan: Scan,
     ) -> Result<Vec<T>, StoreError> {
-        let limit = scan.limit as usize;
+        let (limit, order) = (scan.limit as usize, scan.get_order_clause());
         let source = format!("{table}_samples WHERE key = {}", format_key(key));
-        let sample_source = format!("{source} AND {}", format_range(scan));
+        let sample_source = format!("{source} AND {} {order}", format_range(scan));
         // The range through this many samples is expected to hold more than two pages.
         let mut sample_count = 2 + 2 * limit / INDEX_GRANULARITY as usize;
         loop {
@@ -174,7 +212,8 @@ impl ClickHouseStore {
                 (Some(first), Order::NewestFirst) => Scan { first, ..scan },
                 (None, _) => scan,
             });
-            let source = format!("{table} FINAL WHERE {condition} AND {range} LIMIT {limit}");
+            let source =
+                format!("{table} FINAL PREWHERE {condition} WHERE {range} {order} LIMIT {limit}");
             let rows = self.database.select_rows(&format_column_names(table), &source)?;
             if rows.len() == limit || bound.is_none() {
                 return Ok(rows);
@@ -202,15 +241,13 @@ fn format_key(key: u128) -> String {
     format!("toFixedString(unhex('{key:032x}'), 16)")
 }
 
-/// Returns a condition and an order.
 fn format_range(scan: Scan) -> String {
     let RowPosition { block: first_block, index: first_index } = scan.first;
     let RowPosition { block: last_block, index: last_index } = scan.last;
     format!(
         "block BETWEEN {first_block} AND {last_block} \
          AND (block > {first_block} OR row_index >= {first_index}) \
-         AND (block < {last_block} OR row_index <= {last_index}) {}",
-        scan.get_order_clause(),
+         AND (block < {last_block} OR row_index <= {last_index})"
     )
 }
 
@@ -239,6 +276,10 @@ impl Store for ClickHouseStore {
             return Err(self.report_change(reason));
         }
         self.check_visibility()
+    }
+
+    fn get_min_check_interval(&self) -> Duration {
+        MIN_CHECK_INTERVAL
     }
 
     fn get_max_batch_bytes(&self) -> usize {
@@ -294,7 +335,13 @@ impl Store for ClickHouseStore {
     }
 
     fn scan_entries(&self, account: AccountId, scan: Scan) -> Result<Vec<Entry>, StoreError> {
-        self.scan_rows("entries", &format!("account = {account}"), account.0.into(), scan)
+        self.scan_rows(
+            "entries",
+            &format!("account = {account}"),
+            account.0.into(),
+            scan,
+            |row: &Entry| row.position,
+        )
     }
 
     fn scan_references(
@@ -303,6 +350,8 @@ impl Store for ClickHouseStore {
         scan: Scan,
     ) -> Result<Vec<ReferenceRow>, StoreError> {
         let condition = format!("reference = {}", format_key(reference));
-        self.scan_rows("payment_references", &condition, reference, scan)
+        self.scan_rows("payment_references", &condition, reference, scan, |row: &ReferenceRow| {
+            row.position
+        })
     }
 }

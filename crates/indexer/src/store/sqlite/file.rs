@@ -70,6 +70,8 @@ pub(super) struct OpenFile {
     path: PathBuf,
     idle_readers: Mutex<Vec<Connection>>,
     writer: Mutex<Connection>,
+    /// Its `data_version` changes with every commit, also of `writer`, but only once that is visible.
+    monitor: Mutex<Connection>,
     /// Dropped after the connections, because closing it releases their POSIX locks.
     file: File,
     /// Only a checkpoint changes the main file. `None` during one.
@@ -78,6 +80,8 @@ pub(super) struct OpenFile {
     data_version: i64,
     /// True while `writer` has checked `data_version`, and excludes other writers.
     is_in_transaction: AtomicBool,
+    /// A `data_version` of `monitor` at which only `writer` had committed.
+    verified_version: Mutex<Option<i64>>,
     needs_audit: AtomicBool,
 }
 
@@ -142,6 +146,8 @@ impl OpenFile {
             file,
             data_version,
             is_in_transaction: false.into(),
+            monitor: Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?.into(),
+            verified_version: Mutex::default(),
             needs_audit: false.into(),
         })
     }
@@ -191,7 +197,10 @@ impl OpenFile {
         self.check_file_version()?;
         self.check_data_version(&transaction)?;
         self.is_in_transaction.store(true, Ordering::SeqCst);
-        let result = write(&transaction);
+        let result = write(&transaction).and_then(|()| {
+            *self.verified_version.lock() = Some(read_data_version(&self.monitor.lock())?);
+            Ok(())
+        });
         self.is_in_transaction.store(false, Ordering::SeqCst);
         result?;
         Ok(transaction.commit()?)
@@ -212,8 +221,12 @@ impl OpenFile {
 
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.check_file_version()?;
-        // A query must not wait for a long transaction.
+        // A query must not wait for a long transaction, or for the sync of its commit.
         while !self.is_in_transaction.load(Ordering::SeqCst) {
+            let version = read_data_version(&self.monitor.lock())?;
+            if *self.verified_version.lock() == Some(version) {
+                break;
+            }
             if let Some(writer) = self.writer.try_lock_for(WRITER_POLL_INTERVAL) {
                 return self.check_data_version(&writer);
             }

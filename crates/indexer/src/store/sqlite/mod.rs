@@ -6,6 +6,7 @@ mod audit;
 mod file;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use mergeledger_protocol::index::{Entry, EntryKind, ReferenceRow, RowPosition};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, PaymentId};
@@ -93,6 +94,10 @@ impl Store for SqliteStore {
 
     fn check_integrity(&self) -> Result<(), StoreError> {
         self.access_file(OpenFile::check_integrity)
+    }
+
+    fn get_min_check_interval(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn get_max_batch_bytes(&self) -> usize {
