@@ -67,6 +67,12 @@ struct ReadSchedule {
     next_read_micros: u64,
 }
 
+/// With early cuts, [`TICK_INTERVAL`] would be much of the latency.
+pub fn select_tick_interval(client: &mergeledger_client::Client) -> Duration {
+    let interval = client.get_cached_config().find_early_cut_interval();
+    interval.map_or(TICK_INTERVAL, |interval| TICK_INTERVAL.min(interval / 5))
+}
+
 /// Returns once every payment has an outcome.
 pub async fn drive_step(
     worker: Arc<Worker>,
@@ -74,7 +80,8 @@ pub async fn drive_step(
     scenario: Arc<Scenario>,
     start_time: Instant,
 ) -> Result<StepResult, BenchError> {
-    let pacer = Pacer::new(&plan, &worker.clients, worker.batch_size);
+    let mut pacer = Pacer::new(&plan, &worker.clients, worker.batch_size);
+    pacer.min_block_interval = worker.session.client.get_cached_config().get_min_block_interval();
     let state = Mutex::new(TrackerState { pacer, result: StepResult::default() });
     let tracker = Arc::new(Tracker { worker, plan, scenario, start_time, state });
     let mut driver = Driver::new(tracker.clone());
@@ -128,7 +135,8 @@ impl Driver {
 
     /// Returns the time at which sending ended.
     async fn send_traffic(&mut self) -> Result<u64, BenchError> {
-        let mut ticks = tokio::time::interval_at(self.tracker.start_time.into(), TICK_INTERVAL);
+        let tick_interval = select_tick_interval(&self.tracker.worker.session.client);
+        let mut ticks = tokio::time::interval_at(self.tracker.start_time.into(), tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             ticks.tick().await;

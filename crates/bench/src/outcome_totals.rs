@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{AccountId, BlockNumber, Body, OperationTable, Outcome, PaymentId};
+use mergeledger_types::{
+    AccountId, BlockNumber, Body, Operation, OperationTable, Outcome, PaymentId,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +22,8 @@ pub struct OutcomeTotals {
     pub outcomes: OutcomeDigest,
     /// Per block, the gross flows of each hot account, and in a last entry those of all wallets.
     pub flows: BTreeMap<BlockNumber, Vec<Flow>>,
+    /// One commit of each block in `flows`, by which the block's time can be looked up.
+    pub block_commits: BTreeMap<BlockNumber, Operation>,
     /// Evenly spaced payments, to look up after the run.
     pub samples: Vec<(PaymentId, Outcome)>,
     offered_sample_count: u64,
@@ -107,6 +111,11 @@ impl OutcomeTotals {
     ) {
         let flows =
             self.flows.entry(block).or_insert_with(|| vec![Flow::default(); hot_account_count + 1]);
+        if !self.block_commits.contains_key(&block)
+            && let Some(index) = (0..operations.len()).find(|&index| is_committed(index))
+        {
+            self.block_commits.insert(block, operations.get_operation(index));
+        }
         let mut change = BalanceDigest::default();
         let mut add_amount = |account, amount: i64| {
             change.add_amount(plan.checksum_seed, account, amount);
@@ -144,6 +153,7 @@ impl OutcomeTotals {
                 flow.credited_amount += other.credited_amount;
             }
         }
+        self.block_commits.extend(other.block_commits);
         self.samples.extend(other.samples);
         self.violations.merge_from(other.violations);
     }

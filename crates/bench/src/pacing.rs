@@ -28,6 +28,7 @@ pub struct Pacer {
     warmup_micros: u64,
     end_micros: u64,
     block_interval: Duration,
+    pub min_block_interval: Duration,
     /// The mean time between two of this thread's payments; 0 unless the loop is open.
     spacing_micros: f64,
     warmup_count: u64,
@@ -87,6 +88,7 @@ impl Pacer {
             warmup_micros: plan.warmup.as_micros() as u64,
             end_micros: end.as_micros() as u64,
             block_interval: plan.block_interval,
+            min_block_interval: plan.block_interval,
             spacing_micros,
             warmup_count,
             total_count,
@@ -150,7 +152,7 @@ impl Pacer {
 
     /// Returns the longest time between two batches of one client.
     fn get_turn_micros(&self) -> f64 {
-        self.block_interval.as_micros() as f64 / MIN_CLIENT_BATCHES_PER_BLOCK
+        self.min_block_interval.as_micros() as f64 / MIN_CLIENT_BATCHES_PER_BLOCK
     }
 
     fn get_max_batch_size(&self, ready_count: u64) -> u64 {

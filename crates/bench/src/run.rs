@@ -23,7 +23,7 @@ use crate::session::Session;
 use crate::setup::{create_hot_accounts, find_missing_chunks, register_asset};
 use crate::verification::{
     LedgerDigest, ScanPurpose, check_audit, check_hot_accounts, check_payroll, check_samples,
-    scan_ledger,
+    fetch_cap_windows, scan_ledger,
 };
 use crate::worker::connect_client;
 use crate::worker_pool::WorkerPool;
@@ -312,7 +312,8 @@ impl Leader<'_> {
         let result = workers.run_step(&plan, &scenario).await?;
         let mut result = self.collect_results(result).await?;
 
-        check_hot_accounts(&plan, &scenario, &mut result.totals);
+        let windows = fetch_cap_windows(control, &mut result.totals).await?;
+        check_hot_accounts(&plan, &scenario, &windows, &mut result.totals);
         if plan.workload.name == Workload::Payroll {
             check_payroll(
                 plan.workload.payroll_cap,

@@ -1,13 +1,15 @@
 //! Compares the ledger with the totals of a run.
 
+use std::collections::BTreeMap;
+
 use mergeledger_checker::HistoryEvent;
 use mergeledger_client::Consistency;
-use mergeledger_types::{Account, BlockNumber, Outcome, PaymentId, RefusalReason};
+use mergeledger_types::{Account, BlockNumber, Outcome, PaymentId, RefusalReason, StoredOperation};
 
 use crate::BenchError;
 use crate::accounts::{ASSET, get_account_id};
 use crate::measurements::Measurements;
-use crate::outcome_totals::{BalanceDigest, OutcomeTotals, ViolationList};
+use crate::outcome_totals::{BalanceDigest, Flow, OutcomeTotals, ViolationList};
 use crate::plan::StepPlan;
 use crate::scenario::{PAYROLL_ALLOWANCE, PAYROLL_PAYMENT_COUNT, Scenario};
 use crate::session::{Session, retry_request};
@@ -94,14 +96,51 @@ async fn scan_ledger_once(
             version: activation.version.0,
             first_block: activation.first_block,
         }));
+        events.extend(config.list_interval_activations().into_iter().map(|it| {
+            HistoryEvent::create_cap_windows(
+                it.first_block,
+                it.min_block_interval,
+                config.block_interval,
+            )
+        }));
     }
     events.into_iter().try_for_each(|event| session.record_events([event]))?;
     Ok(digest)
 }
 
+/// The window of each block that shares the allowances of per-block caps.
+pub type CapWindows = BTreeMap<BlockNumber, u64>;
+
+/// Takes the `block_commits` of `totals`, and records the times of those with a window.
+pub async fn fetch_cap_windows(
+    session: &Session,
+    totals: &mut OutcomeTotals,
+) -> Result<CapWindows, BenchError> {
+    let client = &session.client;
+    let config = retry_request(|| async { Ok(client.get_config().await?) }).await?;
+    let commits = Vec::from_iter(
+        (std::mem::take(&mut totals.block_commits).into_iter())
+            .filter(|&(block, _)| config.get_min_block_interval_at(block) < config.block_interval)
+            .map(|(block, operation)| StoredOperation::new(operation, Outcome::new(block, None))),
+    );
+    let commits = Vec::from_iter(&commits);
+    let times = retry_request(|| async { Ok(client.get_outcome_times(&commits).await?) }).await?;
+    let block_times = commits.iter().map(|stored| stored.outcome.get_block()).zip(times);
+    session
+        .record_events((block_times.clone()).map(|(block, timestamp_micros)| {
+            HistoryEvent::BlockTime { block, timestamp_micros }
+        }))?;
+    Ok(block_times.map(|(block, micros)| (block, config.get_window(micros))).collect())
+}
+
 /// Replays the merged flows of all generators against each hot account's limits. Floors and
-/// ceilings hold at the end of each block, and caps apply to a block's gross flows.
-pub fn check_hot_accounts(plan: &StepPlan, scenario: &Scenario, totals: &mut OutcomeTotals) {
+/// ceilings hold at the end of each block, and caps apply to the gross flows of a block or window.
+pub fn check_hot_accounts(
+    plan: &StepPlan,
+    scenario: &Scenario,
+    windows: &CapWindows,
+    totals: &mut OutcomeTotals,
+) {
     if let Some((block, _)) = totals.flows.range(..=plan.opening_block).next() {
         let message = format!(
             "payments submitted after block {} committed in block {block}",
@@ -111,16 +150,23 @@ pub fn check_hot_accounts(plan: &StepPlan, scenario: &Scenario, totals: &mut Out
     }
     for (rank, account) in scenario.hot_accounts.iter().enumerate() {
         let (mut balance, limits) = (i128::from(account.opening_balance), account.limits);
+        let (mut window, mut debited, mut credited) = (None, 0, 0);
         for (block, flows) in &totals.flows {
-            let (debited, credited) = (flows[rank].debited_amount, flows[rank].credited_amount);
-            let next_balance = balance + i128::from(credited) - i128::from(debited);
+            let Flow { debited_amount, credited_amount } = flows[rank];
+            let next_balance = balance + i128::from(credited_amount) - i128::from(debited_amount);
+            let previous_window = std::mem::replace(&mut window, windows.get(block));
+            if window.is_none() || window != previous_window {
+                (debited, credited) = (0, 0);
+            }
+            (debited, credited) = (debited + debited_amount, credited + credited_amount);
             if !(i128::from(limits.floor)..=i128::from(limits.ceiling)).contains(&next_balance)
                 || limits.debit_cap_per_block.is_some_and(|cap| debited > cap)
                 || limits.credit_cap_per_block.is_some_and(|cap| credited > cap)
             {
                 let id = get_account_id(plan.first_hot_index + rank as u64);
                 totals.violations.add_violation(format!(
-                    "block {block} debited {debited} and credited {credited} on account {id}, \
+                    "block {block} in window {window:?} raised the debits to {debited} and the credits \
+                     to {credited} on account {id}, \
                      which had balance {balance} and {limits:?}"
                 ));
             }
@@ -254,7 +300,7 @@ mod tests {
             let mut plan = StepPlan::create_for_test(Workload::Payroll);
             plan.workload.payroll_cap = payroll_cap;
             let mut totals = record_commits(&plan, commits);
-            check_hot_accounts(&plan, &Scenario::new(&plan), &mut totals);
+            check_hot_accounts(&plan, &Scenario::new(&plan), &CapWindows::new(), &mut totals);
             totals.violations.count
         };
         let debit = |block, amount| (block, HOT_INDEX, 1, amount);
@@ -276,13 +322,27 @@ mod tests {
     }
 
     #[test]
+    fn detects_a_cap_that_only_the_sum_over_a_window_breaks() {
+        let mut plan = StepPlan::create_for_test(Workload::Payroll);
+        plan.workload.payroll_cap = true;
+        for (window, amount, violation_count) in [(1, 15_000, 0), (1, 15_001, 1), (2, 15_001, 0)] {
+            let commits = [(11, HOT_INDEX, 1, 15_000), (12, HOT_INDEX, 1, amount)];
+            let mut totals = record_commits(&plan, &commits);
+            assert_eq!(totals.block_commits.len(), 2);
+            let windows = CapWindows::from([(BlockNumber(11), 1), (BlockNumber(12), window)]);
+            check_hot_accounts(&plan, &Scenario::new(&plan), &windows, &mut totals);
+            assert_eq!(totals.violations.count, violation_count);
+        }
+    }
+
+    #[test]
     fn detects_a_pool_above_its_ceiling_at_the_end_of_a_block() {
         let plan = StepPlan::create_for_test(Workload::Pools);
         let scenario = Scenario::new(&plan);
         let credit = (11, 1, HOT_INDEX, scenario.hot_accounts[0].opening_balance + 1);
         for (debit_block, violation_count) in [(11, 0), (12, 1)] {
             let mut totals = record_commits(&plan, &[credit, (debit_block, HOT_INDEX, 1, 1)]);
-            check_hot_accounts(&plan, &scenario, &mut totals);
+            check_hot_accounts(&plan, &scenario, &CapWindows::new(), &mut totals);
             assert_eq!(totals.violations.count, violation_count);
         }
     }

@@ -15,7 +15,7 @@ use crate::indexer_health::IndexerHealth;
 use crate::output::{Table, join_items};
 
 /// Statuses are sampled at different instants, and a block takes time to execute.
-const MAX_NORMAL_LAG_BLOCKS: u64 = 3;
+const MAX_NORMAL_LAG_INTERVAL_COUNT: u32 = 3;
 const RESAMPLE_DELAY: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize)]
@@ -191,7 +191,9 @@ impl ClusterHealth {
             .unwrap_or(newest.last_cut_block);
         let nodes: Vec<_> =
             samples.into_iter().map(|sample| NodeHealth::new(config, sample, block)).collect();
-        let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(MAX_NORMAL_LAG_BLOCKS);
+        let max_lag =
+            config.count_max_blocks(config.block_interval * MAX_NORMAL_LAG_INTERVAL_COUNT);
+        let is_lagging = |node: &&NodeHealth| node.lag_blocks > Some(max_lag);
         Self {
             state: match margin {
                 None => ClusterState::Unavailable,

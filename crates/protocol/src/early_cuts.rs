@@ -54,6 +54,18 @@ impl ClusterConfig {
         activation.map_or(self.block_interval, |activation| activation.min_block_interval)
     }
 
+    /// Returns the setting of this ledger's first block, and each later change.
+    pub fn list_interval_activations(&self) -> Vec<IntervalActivation> {
+        let first_block = self.origin.map_or(BlockNumber(0), |origin| origin.base_block);
+        let min_block_interval = self.get_min_block_interval_at(first_block);
+        let changes = self.min_block_intervals.iter().filter(|it| it.first_block > first_block);
+        [IntervalActivation { min_block_interval, first_block }]
+            .iter()
+            .chain(changes)
+            .copied()
+            .collect()
+    }
+
     /// Returns `min_block_interval`, if it permits early cuts.
     pub fn find_early_cut_interval(&self) -> Option<Duration> {
         Some(self.get_min_block_interval()).filter(|&interval| interval < self.block_interval)

@@ -46,6 +46,8 @@ pub(crate) struct History {
     pub may_ledger_end: bool,
     pub calls: Vec<CallRecord>,
     pub events: Vec<HistoryEvent>,
+    /// By first block, also those of the ledgers that this one was restored from.
+    pub cap_windows: BTreeMap<BlockNumber, HistoryEvent>,
     /// Tracked here, so that the check does not depend on the client's own bookkeeping.
     newest_blocks: BTreeMap<usize, BlockNumber>,
 }

@@ -55,6 +55,10 @@ impl Operator {
         self.remove_node(node, cluster);
     }
 
+    pub fn set_min_block_interval(&mut self, interval: Duration) {
+        self.commands.push_back(AdminCommand::SetMinBlockInterval(interval));
+    }
+
     pub fn is_idle(&self) -> bool {
         self.commands.is_empty() && self.departing_nodes.is_empty()
     }

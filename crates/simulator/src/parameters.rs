@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use mergeledger_node::{ArchiveLimits, NodeLimits, ScrubLimits};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::early_cuts::SHORTEST_BLOCK_INTERVAL;
 use mergeledger_protocol::flow::PLAIN_PAYMENT_COST;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_storage::HistoryOptions;
-use mergeledger_types::{ClusterId, NodeId, ShardCount};
+use mergeledger_types::{BlockNumber, ClusterId, NodeId, ShardCount};
 
 use crate::random::Random;
 
@@ -59,6 +60,15 @@ impl ClusterParameters {
         archive.interval /= 2;
         archive.local_history_bytes.get_or_insert(archive.object_bytes / 8);
         history.segment_bytes = history.segment_bytes.min(archive.object_bytes / 2);
+    }
+
+    /// Sets `min_block_interval` from the first block on.
+    pub fn set_min_block_interval(&mut self, interval: Duration) {
+        self.genesis.min_block_intervals.clear();
+        self.genesis.set_min_block_interval(interval, BlockNumber(0));
+        if self.has_product_timing {
+            self.genesis.id_window_block_count = None;
+        }
     }
 
     /// Small clusters are the most frequent, because they run faster and make faults collide.
@@ -121,6 +131,14 @@ fn draw_shard_count_and_interval(random: &mut Random) -> (ShardCount, Duration) 
     ]);
     let shard_count = ShardCount(random.draw_log_uniform(shard_counts) as u16);
     (shard_count, Duration::from_millis(random.draw_log_uniform(interval_millis)))
+}
+
+/// Returns a `min_block_interval` that permits early cuts, unless `block_interval` is the shortest.
+/// A run's cost grows with its block rate, so most values give a window only a few blocks.
+pub(crate) fn draw_min_block_interval(block_interval: Duration, random: &mut Random) -> Duration {
+    let max_divisor = random.choose_weighted(&[(4, 17), (10, 2), (50, 1)]);
+    let divisor = random.draw_integer(max_divisor / 2..=max_divisor) as u32;
+    (block_interval / divisor).max(SHORTEST_BLOCK_INTERVAL)
 }
 
 pub(crate) fn create_node_record(id: NodeId, row: u8) -> NodeRecord {

@@ -11,6 +11,7 @@ use crate::fencing::run_fencing_fault;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_settled_latency};
+use crate::parameters::draw_min_block_interval;
 use crate::random::Random;
 use crate::traffic::Traffic;
 use crate::{
@@ -57,7 +58,7 @@ fn draw_outage(parameters: &ClusterParameters, random: &mut Random) -> bool {
 }
 
 /// Runs traffic under random faults, heals them, sometimes runs traffic during an outage of a
-/// minority, and verifies the result.
+/// minority, and verifies the result. Half of the seeds have early cuts.
 ///
 /// # Panics
 ///
@@ -71,6 +72,12 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     let mut random = Random::new(seed);
     let mut parameters = ClusterParameters::draw(&mut random.fork());
     modify(&mut parameters);
+    // Drawn from a sequence of its own, so that the runs without early cuts stay the same.
+    let (has_early_cuts, mut cut_random) = (seed % 4 >= 2, Random::new(seed.rotate_left(16)));
+    if has_early_cuts {
+        let block_interval = parameters.genesis.block_interval;
+        parameters.set_min_block_interval(draw_min_block_interval(block_interval, &mut cut_random));
+    }
     tracing::info!(seed, ?parameters);
     let has_outage = draw_outage(&parameters, &mut random);
     let has_frequent_checkpoints = parameters.limits.max_checkpoint_interval.as_secs() < 2;
@@ -106,6 +113,9 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     traffic.create_accounts(&mut cluster);
     let fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
     cluster.apply_action(Action::Archive(archive_loss));
+    if has_early_cuts {
+        queue_interval_changes(&cluster, &mut nemesis.operator, &mut cut_random);
+    }
     run_faults(&mut cluster, Some(&mut traffic), &mut nemesis, fault_duration);
 
     // Recovery must also succeed under load.
@@ -138,6 +148,19 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
         run_fencing_fault(&mut cluster, &mut random);
     }
     RunReport { limit_usage_percent, probes: cluster.get_probes().clone(), ..report }
+}
+
+/// Sometimes makes `operator` forbid early cuts, and permit them again.
+pub(crate) fn queue_interval_changes(
+    cluster: &Cluster,
+    operator: &mut Operator,
+    random: &mut Random,
+) {
+    let block_interval = cluster.get_config().block_interval;
+    for _ in 0..random.choose_item(&[0, 0, 1, 4]) {
+        operator.set_min_block_interval(block_interval);
+        operator.set_min_block_interval(draw_min_block_interval(block_interval, random));
+    }
 }
 
 /// Does nothing if the cluster cannot afford to lose the disks of the chosen row.

@@ -6,8 +6,11 @@ use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{ClusterId, NodeId};
 
 use crate::nemesis::Nemesis;
+use crate::parameters::draw_min_block_interval;
 use crate::random::Random;
-use crate::simulation::{finish_membership_changes, run_faults, run_traffic};
+use crate::simulation::{
+    finish_membership_changes, queue_interval_changes, run_faults, run_traffic,
+};
 use crate::traffic::Traffic;
 use crate::{Cluster, ClusterParameters, NodeAction, RunReport};
 
@@ -18,7 +21,7 @@ const UPGRADE_SEED_PERIOD: u64 = 10;
 
 /// Races holds, captures, voids, expiries, refunds, sweeps, freezes and midnights under random faults,
 /// and verifies the result. Half of the runs then restore an earlier block into another cluster, and
-/// repeat that there.
+/// repeat that there. Half of the seeds have early cuts.
 ///
 /// # Panics
 ///
@@ -26,6 +29,15 @@ const UPGRADE_SEED_PERIOD: u64 = 10;
 pub fn run_wallet_seed(seed: u64) -> RunReport {
     let mut random = Random::new(seed.rotate_left(32) ^ 1);
     let mut parameters = draw_parameters(ClusterId(1), &mut random);
+    // Drawn from a sequence of its own, so that the runs without early cuts stay the same.
+    let mut cut_random = (seed % 4 < 2).then(|| Random::new(!seed));
+    let mut draw_early_cuts = |parameters: &mut ClusterParameters| {
+        if let Some(random) = &mut cut_random {
+            let block_interval = parameters.genesis.block_interval;
+            parameters.set_min_block_interval(draw_min_block_interval(block_interval, random));
+        }
+    };
+    draw_early_cuts(&mut parameters);
     let has_upgrade = seed % UPGRADE_SEED_PERIOD == UPGRADE_SEED_PERIOD - 1;
     if has_upgrade {
         parameters.genesis.rules[0].version = RulesVersion::NETTING;
@@ -52,6 +64,7 @@ pub fn run_wallet_seed(seed: u64) -> RunReport {
         }
         restore_count += 1;
         let mut parameters = draw_parameters(ClusterId(1 + u128::from(restore_count)), &mut random);
+        draw_early_cuts(&mut parameters);
         // A shard archives one object per block, and must archive all restored history again.
         if parameters.genesis.block_interval > Duration::from_secs(1) {
             parameters.limits.archive.object_bytes = 1 << 16;
@@ -93,6 +106,9 @@ fn run_wallet_traffic(
     }
     if cluster.get_config().row_count > 1 && random.draw_bool(0.1) {
         nemesis.add_wrong_data(random.draw_duration(Duration::from_secs(2)));
+    }
+    if cluster.get_config().find_early_cut_interval().is_some() {
+        queue_interval_changes(cluster, &mut nemesis.operator, random);
     }
     let fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
     run_faults(cluster, Some(traffic), &mut nemesis, fault_duration);

@@ -204,6 +204,20 @@ fn sweep_that_ends_with_a_short_grant_is_a_short_sweep() {
 }
 
 #[test]
+fn cap_that_each_early_block_gets_anew_is_a_broken_limit() {
+    assert_bug_is_caught("P2 LimitBroken", |_| {
+        rule_bugs::plant_bug(rule_bugs::PlantedBug::BlockResetsCapUsage)
+    });
+}
+
+#[test]
+fn cap_usage_that_outlasts_its_window_is_an_unjustified_refusal() {
+    assert_bug_is_caught("P6 UnjustifiedRefusal", |_| {
+        rule_bugs::plant_bug(rule_bugs::PlantedBug::WindowKeepsCapUsage)
+    });
+}
+
+#[test]
 fn early_reset_of_period_usage_is_a_broken_limit() {
     for bug in
         [rule_bugs::PlantedBug::MidnightResetsMonth, rule_bugs::PlantedBug::NewOffsetResetsUsage]

@@ -13,6 +13,7 @@ use crate::output::{Table, print_result};
 const TOPOLOGY_HELP: &str = r#"Topology file:
   archive = "s3://b/ledger" # a bucket or shared directory for history and backups, or "none"
   block_interval = "200ms"  # optional
+  min_block_interval = "5ms" # optional; permits early cuts [default: block_interval]
   shard_count = 60          # optional and permanent; bounds the nodes per row
   row_count = 3             # optional: 1, 3 or 5 full copies of the ledger; no two share a host
 

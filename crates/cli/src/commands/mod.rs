@@ -9,6 +9,7 @@ mod bench;
 mod bootstrap;
 mod certificate;
 mod check;
+mod cluster;
 mod completions;
 mod demo;
 mod export;
@@ -58,6 +59,9 @@ pub enum Command {
     Status(status::Arguments),
     /// Show where recent blocks spent their time, and which nodes they waited for
     Trace(trace::Arguments),
+    /// Show and change the settings of a running cluster
+    #[command(subcommand)]
+    Cluster(cluster::Arguments),
     /// List, add and remove nodes
     #[command(subcommand)]
     Node(node::Arguments),
@@ -135,6 +139,7 @@ impl Command {
             Self::Backup(arguments) => backup::run_command(options, arguments).await,
             Self::Status(arguments) => status::run_command(options, arguments).await,
             Self::Trace(arguments) => trace::run_command(options, arguments).await,
+            Self::Cluster(arguments) => cluster::run_command(options, arguments).await,
             Self::Node(arguments) => node::run_command(options, arguments).await,
             Self::Row(arguments) => row::run_command(options, arguments).await,
             Self::Asset(arguments) => asset::run_command(options, arguments).await,

@@ -9,6 +9,7 @@ use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
+use mergeledger_protocol::early_cuts::SHORTEST_BLOCK_INTERVAL;
 use mergeledger_server::DurationSetting;
 use mergeledger_types::{ClusterId, NodeId, ShardCount};
 use serde::{Deserialize, Deserializer, de::Error};
@@ -38,6 +39,8 @@ pub struct Topology {
     pub shard_count: Option<NonZeroU16>,
     #[serde(default, with = "humantime_serde")]
     pub block_interval: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub min_block_interval: Option<Duration>,
     pub max_open_holds_per_shard: Option<u32>,
     #[serde(default, deserialize_with = "deserialize_archive")]
     pub archive: Option<ArchiveUrl>,
@@ -169,7 +172,7 @@ impl Topology {
             .try_for_each(|node| node.validate_local_history(self.archive.as_ref()))?;
         let block_interval = self.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
         ensure!(
-            (Duration::from_millis(5)..=MAX_BLOCK_INTERVAL).contains(&block_interval),
+            (SHORTEST_BLOCK_INTERVAL..=MAX_BLOCK_INTERVAL).contains(&block_interval),
             "block_interval must be between 5ms and 10s, got {block_interval:?}"
         );
         let RowAssignment { row_count, node_rows, row_regions } =
@@ -202,6 +205,9 @@ impl Topology {
             ShardCount(shard_count),
             block_interval,
         );
+        let min_block_interval = self.min_block_interval.unwrap_or(block_interval);
+        config.validate_min_block_interval(min_block_interval).map_err(anyhow::Error::msg)?;
+        config.set_min_block_interval(min_block_interval, Default::default());
         config.spread_siblings();
         config.row_regions = row_regions;
         config.max_open_holds_per_shard = self.max_open_holds_per_shard;
@@ -351,6 +357,7 @@ mod tests {
                 "row_count = 1\nmax_open_holds_per_shard = 16000001\nnodes = [{host = 'a'}]",
                 "at most 16000000",
             ),
+            ("min_block_interval = '1s'\nnodes = [{host = 'a'}]", "min_block_interval"),
             ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
             ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
             ("nodes = [{host = 'a', rereplication_timeout = '0s'}]", "at least 1s"),

@@ -22,6 +22,9 @@ pub struct LocalLayout {
     /// Time between blocks [default: 200ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
+    /// Least time between blocks; a lower value permits early cuts [default: the block interval]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub min_block_interval: Option<Duration>,
     /// Number of full copies of the ledger: 1, 3 or 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub rows: Option<u8>,
@@ -62,6 +65,7 @@ impl LocalLayout {
             row_count: self.rows.or((node_count < 3).then_some(1)),
             shard_count: self.shards,
             block_interval: self.block_interval,
+            min_block_interval: self.min_block_interval,
             max_open_holds_per_shard: None,
             archive: self.archive.clone(),
             nodes: reserve_ports(2 * node_count)?.chunks(2).map(create_node).collect(),
@@ -73,6 +77,11 @@ impl LocalLayout {
         let NodeFile { genesis, worker_count, rereplication_timeout, .. } = file;
         check_option("--nodes", self.nodes.map(usize::from), genesis.nodes.len())?;
         check_option("--block-interval", self.block_interval, genesis.block_interval)?;
+        anyhow::ensure!(
+            self.min_block_interval.is_none_or(|it| it == genesis.get_min_block_interval()),
+            "the cluster was created with another --min-block-interval; change it with \
+             `mergeledger cluster set --min-block-interval`"
+        );
         check_option("--rows", self.rows, genesis.row_count)?;
         check_option("--shards", self.shards.map(u16::from), genesis.get_shard_count().0)?;
         let requested_timeout = self.rereplication_timeout.map(Some);

@@ -7,6 +7,7 @@ use mergeledger_client::core::ClientCore;
 use mergeledger_client::{ClientOptions, ClientStatistics, SubmitResult};
 use mergeledger_protocol::client::{Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::early_cuts::IntervalActivation;
 use mergeledger_protocol::encode;
 use mergeledger_types::{
     BlockNumber, Body, NodeId, Operation, Outcome, PaymentId, Principal, RefusalReason, Role,
@@ -210,6 +211,22 @@ impl Cluster {
         if activations.len() > 1 {
             self.environment.probes.record_hit(Probe::RulesUpgrade);
         }
+        let config = self.get_config().clone();
+        if config.min_block_intervals.len() > 1 {
+            self.environment.probes.record_hit(Probe::IntervalChange);
+        }
+        self.history.cap_windows.extend(config.list_interval_activations().into_iter().map(|it| {
+            let IntervalActivation { first_block, min_block_interval } = it;
+            (
+                first_block,
+                HistoryEvent::create_cap_windows(
+                    first_block,
+                    min_block_interval,
+                    config.block_interval,
+                ),
+            )
+        }));
+        self.history.events.extend(self.history.cap_windows.values().cloned());
         self.history.events.push(HistoryEvent::OpenHoldLimit {
             first_block: self.config.origin.map_or(BlockNumber(0), |origin| origin.base_block),
             shard_count: self.config.get_shard_count(),

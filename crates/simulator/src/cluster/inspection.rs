@@ -99,7 +99,7 @@ impl Cluster {
         self.wait_until("every node has recovered", RECOVERY_TIMEOUT, |cluster| {
             // A replica serves while it is far behind, but then cannot replace a failed sibling.
             let max_lag =
-                cluster.config.convert_to_block_count(cluster.config.get_timing().max_serving_lag);
+                cluster.config.count_max_blocks(cluster.config.get_timing().max_serving_lag);
             cluster.machines.keys().all(|&node| cluster.has_recovered(node))
                 && cluster
                     .iter_statuses()
