@@ -156,16 +156,16 @@ def test_closing_leaves_held_money_to_the_merchant(
 def test_closing_pays_out_once_after_a_crash_at_each_write(recipes, client, accounts, monkeypatch):
     customer, payout_account = accounts
     recipes.commit_refund("a", commit_hold(recipes, customer, 20))
-    send_request, sent_writes = recipes.client._transport.send_request, set()
+    send_request, sent_writes = recipes.client._core._transport.send_request, set()
 
-    def crash_after_new_write(path, body, *arguments, **options):
-        reply = send_request(path, body, *arguments, **options)
+    async def crash_after_new_write(path, body, *arguments, **options):
+        reply = await send_request(path, body, *arguments, **options)
         if body is not None and (path, body) not in sent_writes:
             sent_writes.add((path, body))
             raise InterruptedError
         return reply
 
-    monkeypatch.setattr(recipes.client._transport, "send_request", crash_after_new_write)
+    monkeypatch.setattr(recipes.client._core._transport, "send_request", crash_after_new_write)
     for _ in range(3):
         with pytest.raises(InterruptedError):
             recipes.close_account(customer, payout_account)

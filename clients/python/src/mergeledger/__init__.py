@@ -17,11 +17,13 @@ from mergeledger.operations import (
     Transfer,
     UpdateAccount,
     Void,
+    derive_id,
     derive_uuid,
     generate_id,
 )
 from mergeledger.results import (
     Account,
+    Asset,
     Entry,
     EntryPage,
     FeedPage,
@@ -35,6 +37,7 @@ from mergeledger.results import (
 __all__ = [
     "Account",
     "ApiError",
+    "Asset",
     "Burn",
     "Cancel",
     "Capture",
@@ -61,6 +64,7 @@ __all__ = [
     "UnavailableError",
     "UpdateAccount",
     "Void",
+    "derive_id",
     "derive_uuid",
     "generate_id",
 ]

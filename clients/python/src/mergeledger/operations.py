@@ -1,5 +1,6 @@
 """Operations. Each gets its ID when it is created, so resending the same object is always safe."""
 
+import hashlib
 import os
 import re
 import time
@@ -18,6 +19,25 @@ def generate_id() -> str:
     milliseconds = f"{time.time_ns() // 1_000_000:012x}"
     random = os.urandom(9).hex()
     return f"{milliseconds[:8]}-{milliseconds[8:]}-7{random[:3]}-8{random[3:6]}-{random[6:]}"
+
+
+def derive_id(created_at: int, key: str) -> str:
+    """Return the UUIDv7 of the business key `key`, which is the same in every library.
+
+    `created_at` is in milliseconds since 1970. Another time is another payment, so take it from
+    your stored order, and never from the clock.
+    """
+    if not (isinstance(created_at, int) and isinstance(key, str)):
+        raise TypeError(f"created_at must be an int and key a str, got {created_at!r} and {key!r}")
+    if not 10**11 <= created_at < 2**48:
+        raise ValueError(f"created_at must be 10^11 to 2^48 - 1 milliseconds, got {created_at}")
+    if not key:
+        raise ValueError("key must not be empty")
+    digest = hashlib.sha256(f"{created_at:d}:{key}".encode()).hexdigest()
+    time_digits, variant = f"{created_at:012x}", "89ab"[int(digest[4], 16) & 3]
+    return (
+        f"{time_digits[:8]}-{time_digits[8:]}-7{digest[1:4]}-{variant}{digest[5:8]}-{digest[8:20]}"
+    )
 
 
 def derive_uuid(operation_id: str) -> str:

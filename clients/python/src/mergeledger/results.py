@@ -125,6 +125,15 @@ class Account:
 
 
 @dataclass(frozen=True)
+class Asset:
+    """An amount of 1 is 10^-`scale` of the unit `code`."""
+
+    id: int
+    code: str
+    scale: int
+
+
+@dataclass(frozen=True)
 class Payment:
     """A stored operation. `fields` is the whole reply.
 
@@ -144,6 +153,11 @@ class Payment:
     def memo(self) -> str:
         """The caller's text, or an empty string."""
         return str(self.fields.get("memo", ""))
+
+    @property
+    def actor(self) -> str | None:
+        """The name of the credential that submitted the operation, if that is recorded."""
+        return self.fields.get("actor")
 
     @property
     def timestamp(self) -> datetime:

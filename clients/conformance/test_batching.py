@@ -1,0 +1,108 @@
+"""Concurrent calls share requests, but not errors, and reads keep P4."""
+
+import itertools
+import json
+
+import pytest
+from servers import Handler, create_operation, create_transfer, wait_until
+
+
+def get_outcomes(results):
+    return [result.get("status") or result["error"] for result in results]
+
+
+@pytest.mark.parametrize("method", ["submit", "get_account", "get_payment"])
+def test_concurrent_calls_share_requests(cluster, start_driver, start_proxy, accounts, method):
+    transfers, item_counts = [create_transfer(accounts) for _ in range(300)], []
+
+    def wait_for_all_calls(handler):
+        """Keeps the calls concurrent, however slowly a loaded machine starts them."""
+        (items,) = json.loads(handler.body).values() if handler.body else [handler.path.split(",")]
+        item_counts.append(len(items))
+        wait_until(lambda: sum(item_counts) >= 300)
+        handler.forward_reply()
+
+    proxy = start_proxy(itertools.repeat(wait_for_all_calls))
+    expected = [transfer["id"] for transfer in transfers]
+    arguments = [{"operation": transfer} for transfer in transfers]
+    if method == "get_account":
+        expected = list(accounts) * 150
+        arguments = [{"account": account} for account in expected]
+    elif method == "get_payment":
+        cluster.commit_operations(*transfers)
+        arguments = [{"id": id} for id in expected]
+    values = start_driver([proxy.url]).run_commands(
+        [{"method": method} | item for item in arguments]
+    )
+    assert [value["id"] for value in values] == expected
+    assert len(proxy.requests) <= 150
+
+
+@pytest.mark.parametrize("loses_replies", [False, True])
+def test_invalid_and_forbidden_rows_fail_alone(
+    cluster, start_driver, start_proxy, accounts, pay_token, loses_replies
+):
+    operations, expected = [create_transfer(accounts) for _ in range(40)], ["committed"] * 40
+    operations[7], expected[7] = create_transfer(accounts, 0), "invalid"
+    operations[8], expected[8] = create_transfer(accounts) | {"id": "x" * 256}, "invalid"
+    for index in (20, 33):
+        operations[index] = create_operation("mint", to=accounts[1], amount="1000", asset=1)
+        expected[index] = "unknown" if loses_replies else "forbidden"
+    sent_ids = set()
+
+    def lose_first_reply_of_each_row(handler):
+        ids = {row["id"] for row in operations if row["id"].encode() in handler.body}
+        is_retry = ids <= sent_ids
+        sent_ids.update(ids)
+        (handler.forward_reply if is_retry else handler.forward_request)()
+
+    proxy = start_proxy(itertools.repeat(lose_first_reply_of_each_row) if loses_replies else ())
+    results = start_driver([proxy.url], token=pay_token).submit_operations(operations)
+    assert get_outcomes(results) == expected
+    assert cluster.get_balance(accounts[1]) == 36
+
+
+def test_invalid_lookup_fails_alone(cluster, start_driver, accounts):
+    cluster.commit_operations(transfer := create_transfer(accounts))
+    ids = [transfer["id"]] * 10 + ["x" * 256] + [transfer["id"]] * 10
+    payments = start_driver().run_commands([{"method": "get_payment", "id": id} for id in ids])
+    assert payments.pop(10) in (None, {"error": "invalid_request"})
+    assert get_outcomes(payments) == ["committed"] * 20
+
+
+def test_batch_above_the_limit_of_a_proxy_is_split(cluster, start_driver, start_proxy, accounts):
+    def limit_body_size(handler):
+        if len(handler.body) > 2000:
+            return handler.send_reply(413, b"<html>")
+        handler.forward_reply()
+
+    driver = start_driver([start_proxy(itertools.repeat(limit_body_size)).url])
+    results = driver.submit_operations(create_transfer(accounts) for _ in range(60))
+    assert get_outcomes(results) == ["committed"] * 60
+    assert cluster.get_balance(accounts[1]) == 60
+
+
+def test_default_read_includes_the_commit_of_another_client(cluster, start_driver, accounts):
+    driver = start_driver(cluster.urls[1:])
+    for balance in range(1, 6):
+        cluster.commit_operations(create_transfer(accounts))
+        assert driver.call_method("get_account", account=accounts[1])["balance"] == str(balance)
+
+
+@pytest.mark.parametrize("source", ["submit", "get_payment"])
+def test_monotonic_read_requires_the_newest_seen_block(
+    cluster, start_driver, accounts, start_proxy, source
+):
+    transfer, parameters = create_transfer(accounts), []
+
+    def record_request(handler):
+        parameters.append(handler.path + handler.body.decode())
+        handler.forward_reply()
+
+    proxy = start_proxy([Handler.forward_reply, record_request])
+    driver = start_driver([proxy.url], monotonic_reads=True)
+    if source == "get_payment":
+        cluster.commit_operations(transfer)
+    block = driver.call_method(source, operation=transfer, id=transfer["id"])["block"]
+    assert driver.call_method("get_account", account=accounts[1])["balance"] == "1"
+    assert parameters[0].partition("min_block")[2].strip('=":} ') == str(block)

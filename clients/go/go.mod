@@ -1,0 +1,3 @@
+module mergeledger
+
+go 1.24

@@ -1,0 +1,139 @@
+"""Sends encoded operations until each has a result, always under the same IDs."""
+
+import bisect
+import itertools
+import json
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+from mergeledger._backend import Backend
+from mergeledger._transport import AttemptHistory, Transport
+from mergeledger.errors import ApiError, LedgerError, UnavailableError
+from mergeledger.operations import Operation, Settlement
+from mergeledger.results import Result
+
+_MAX_REQUEST_BYTES = 32 << 20
+_UNKNOWN_RETRY_SECONDS = 0.1
+
+ROW_ERROR_STATUSES = (400, 403, 413)
+"""The rejections of a whole request that one of its rows can cause."""
+
+
+class Row(NamedTuple):
+    """An encoded operation. It has either an `id` or a `key`."""
+
+    id: str | None
+    key: str | None
+    text: str
+
+    def create_unknown_result(self, cause: object) -> Result:
+        return Result(self.id or "", "unknown", message=str(cause), key=self.key)
+
+
+def encode_row(operation: Operation | Settlement) -> Row:
+    fields = operation.encode_json()
+    return Row(fields.get("id"), fields.get("key"), json.dumps(fields))
+
+
+def split_batches(rows: Iterable[Row], batch_size: int) -> Iterator[list[Row]]:
+    batch: list[Row] = []
+    byte_count = 0
+    for row in rows:
+        byte_count += len(row.text)
+        if batch and (len(batch) == batch_size or byte_count > _MAX_REQUEST_BYTES):
+            yield batch
+            batch, byte_count = [], len(row.text)
+        batch.append(row)
+    if batch:
+        yield batch
+
+
+class Submitter:
+    def __init__(self, transport: Transport, backend: Backend) -> None:
+        self._transport, self._backend = transport, backend
+        self._max_request_bytes = _MAX_REQUEST_BYTES
+
+    async def submit_rows(
+        self, rows: Sequence[Row], deadline: float, attempts: AttemptHistory, *, is_merged: bool
+    ) -> list[Result | LedgerError]:
+        """Return a result for each row, or an error if no attempt can have applied it.
+
+        Merged rows are of different callers, so a rejected request is bisected to find the cause.
+        """
+        outcomes: dict[int, Result | LedgerError] = {}
+        pending = list(range(len(rows)))
+        while pending:
+            sizes = itertools.accumulate(len(rows[index].text) for index in pending)
+            sent = pending[: bisect.bisect(list(sizes), self._max_request_bytes) or 1]
+            body = '{"operations":[' + ",".join([rows[index].text for index in sent]) + "]}"
+            try:
+                reply = await self._transport.send_request(
+                    "/v1/operations", body.encode(), deadline, attempts=attempts
+                )
+                outcomes |= self._decode_results(rows, sent, reply["results"], attempts)
+            except LedgerError as error:
+                if isinstance(error, ApiError) and error.status == 413 and len(sent) > 1:
+                    # A proxy has a lower limit than the gateway.
+                    self._max_request_bytes = min(self._max_request_bytes, len(body) // 2)
+                    continue
+                pending_rows = [rows[index] for index in pending]
+                resolved = await self._resolve_error(
+                    error, pending_rows, deadline, attempts, is_merged
+                )
+                outcomes.update(zip(pending, resolved, strict=True))
+                break
+            pending = [index for index in pending if index not in outcomes]
+            if pending and pending[0] <= sent[-1]:
+                attempts.may_apply = True
+                await self._backend.sleep(_UNKNOWN_RETRY_SECONDS)
+        return [outcomes[index] for index in range(len(rows))]
+
+    async def _resolve_error(
+        self,
+        error: LedgerError,
+        rows: list[Row],
+        deadline: float,
+        attempts: AttemptHistory,
+        is_merged: bool,
+    ) -> Sequence[Result | LedgerError]:
+        is_row_error = isinstance(error, ApiError) and error.status in ROW_ERROR_STATUSES
+        if is_merged and is_row_error and (middle := len(rows) // 2):
+            first, second = await self._backend.run_pair(
+                self.submit_rows(rows[:middle], deadline, attempts.copy(), is_merged=True),
+                self.submit_rows(rows[middle:], deadline, attempts.copy(), is_merged=True),
+            )
+            return first + second
+        if isinstance(error, UnavailableError):
+            return [row.create_unknown_result(error) for row in rows]
+        if attempts.may_apply:
+            cause = f"an earlier attempt may still apply; last failure: {error}"
+            return [row.create_unknown_result(cause) for row in rows]
+        return [error] * len(rows)
+
+    def _decode_results(
+        self,
+        rows: Sequence[Row],
+        indices: list[int],
+        replies: list[dict[str, Any]],
+        attempts: AttemptHistory,
+    ) -> dict[int, Result]:
+        """Return the results by index, without those of the rows that must be resent."""
+        if len(replies) != len(indices):
+            detail = f"{len(replies)} results answer {len(indices)} operations"
+            raise ApiError(200, "wrong_result", detail)
+        results = {}
+        for index, fields in zip(indices, replies, strict=True):
+            row, status = rows[index], fields["status"]
+            if status == "invalid":
+                fields.update(id=row.id, key=row.key)
+                # A `reason`, such as a missing parent, depends on the time of the attempt.
+                if attempts.may_apply and (reason := fields.get("reason")):
+                    message = f"an earlier attempt may still apply; last failure: {reason}"
+                    fields.update(status="unknown", message=message)
+            elif (actual := (fields["id"], fields.get("key"))) != (expected := row[:2]):
+                detail = f"the result for the ID and key {actual} answers the operation {expected}"
+                raise ApiError(200, "wrong_result", detail)
+            if status != "unknown":
+                results[index] = Result.decode_json(fields)
+        self._transport.observe_block(max([fields.get("block", 0) for fields in replies]))
+        return results

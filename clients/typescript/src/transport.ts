@@ -1,0 +1,166 @@
+import { isIPv4 } from "node:net";
+import { setTimeout } from "node:timers/promises";
+
+import { buildConnector, Pool } from "undici";
+
+import { ApiError, CertificateError, UnavailableError } from "./errors.js";
+import { convertFields } from "./json.js";
+
+const FIRST_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 1000;
+
+export interface Request<Reply> {
+  path: string;
+  /** Is absent for a GET. */
+  body?: string;
+  /** In the time of `performance.now`. */
+  deadline: number;
+  /** Extends the timeout of each attempt, for long polling. */
+  waitMs?: number;
+  /** Gets a reply with status 200. If it throws, the request is retried. */
+  checkReply?: (reply: Reply) => void;
+  /** Is set once an attempt has an unknown outcome. */
+  mayApply?: boolean;
+}
+
+/** The attempt got no connection, so it has sent nothing. */
+class ConnectError extends Error {
+  readonly isUntrusted: boolean;
+
+  constructor(cause: NodeJS.ErrnoException) {
+    super(cause.message, { cause });
+    this.isUntrusted = /CERT|UNABLE_TO_VERIFY/.test(cause.code ?? "");
+  }
+}
+
+/** Sends idempotent requests, with retries and failover. */
+export class Transport {
+  /** The newest block in any reply, or 0. */
+  newestBlock = 0;
+  readonly #urls: URL[];
+  readonly #pools: Pool[];
+  readonly #connect: buildConnector.connector;
+  readonly #headers: Record<string, string>;
+  #urlIndex: number;
+  #isClosed = false;
+
+  constructor(
+    urls: readonly string[],
+    token: string,
+    private readonly attemptTimeoutMs: number,
+    ca?: string | Buffer,
+  ) {
+    if (urls.length === 0) throw new RangeError("urls must have at least one entry");
+    if (!/^[ -~]*$/.test(token.trim()))
+      throw new RangeError("token must consist of printable ASCII characters");
+    const connect = buildConnector({ ca, allowH2: true, timeout: attemptTimeoutMs });
+    this.#connect = (options, callback) =>
+      connect(options, (error, socket) =>
+        error ? callback(new ConnectError(error), null) : callback(null, socket),
+      );
+    this.#urls = urls.map(parseUrl);
+    this.#pools = this.#urls.map((url) => this.#createPool(url));
+    this.#urlIndex = Math.floor(Math.random() * urls.length);
+    this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
+  }
+
+  async close(): Promise<void> {
+    this.#isClosed = true;
+    await Promise.all(this.#pools.map((pool) => pool.close()));
+  }
+
+  observeBlock(block = 0): void {
+    if (block > this.newestBlock) this.newestBlock = block;
+  }
+
+  /** Retries until a gateway answers or the deadline passes. */
+  async sendRequest<Reply extends object>(request: Request<Reply>): Promise<Reply> {
+    const retryTimes = this.#urls.map(() => 0);
+    let [index, backoffMs, untrustedCount] = [this.#urlIndex, FIRST_BACKOFF_MS, 0];
+    let failure = "no attempt was made";
+    while (performance.now() < request.deadline) {
+      if (this.#isClosed) throw new Error("the client is closed");
+      const nextIndex = (index + 1) % this.#urls.length;
+      try {
+        const { status, retryAfterSeconds, text } = await this.#sendAttempt(index, request);
+        retryTimes[index] = performance.now() + 1000 * retryAfterSeconds;
+        const reply = this.#decodeReply(status, text) as Reply;
+        request.checkReply?.(reply);
+        this.#urlIndex = index;
+        return reply;
+      } catch (error) {
+        failure = `${this.#urls[index].origin}: ${String(error)}`;
+        untrustedCount =
+          error instanceof ConnectError && error.isUntrusted ? untrustedCount + 1 : 0;
+        if (untrustedCount === this.#urls.length)
+          throw new CertificateError(`${failure}; check ca`);
+        if (error instanceof ApiError) {
+          // 408 and 429 have submitted nothing. 501 means that the cluster has no indexer.
+          if (error.status >= 500 && error.status !== 501) request.mayApply = true;
+          else if (error.status !== 408 && error.status !== 429) throw error;
+        } else {
+          request.mayApply ||= !(error instanceof ConnectError);
+          if (this.#urlIndex === index) this.#urlIndex = nextIndex;
+        }
+      }
+      index = nextIndex;
+      const backoffTime = performance.now() + (backoffMs * (1 + Math.random())) / 2;
+      const retryTime = Math.min(Math.max(backoffTime, retryTimes[index]), request.deadline);
+      await setTimeout(Math.max(0, Math.ceil(retryTime - performance.now())));
+      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+    }
+    throw new UnavailableError(`no answer before the timeout; last failure: ${failure}`);
+  }
+
+  async #sendAttempt(index: number, { path, body, deadline, waitMs = 0 }: Request<never>) {
+    const [url, pool] = [this.#urls[index], this.#pools[index]];
+    const timeoutMs = Math.min(this.attemptTimeoutMs + waitMs, deadline - performance.now());
+    const signal = AbortSignal.timeout(Math.max(0, Math.ceil(timeoutMs)));
+    try {
+      const response = await pool.request({
+        method: body === undefined ? "GET" : "POST",
+        path: url.pathname.replace(/\/+$/, "") + path,
+        headers: this.#headers,
+        body,
+        signal,
+      });
+      const retryAfterSeconds = Number(response.headers["retry-after"]) || 0;
+      return { status: response.statusCode, retryAfterSeconds, text: await response.body.text() };
+    } catch (error) {
+      // A timeout ends only a stream of HTTP/2, so a dead connection would stay in the pool.
+      if (signal.aborted && this.#pools[index] === pool && !this.#isClosed) {
+        this.#pools[index] = this.#createPool(url);
+        pool.close(() => {});
+      }
+      throw error;
+    }
+  }
+
+  #createPool(url: URL): Pool {
+    return new Pool(url.origin, { connect: this.#connect, allowH2: true, connections: 256 });
+  }
+
+  #decodeReply(status: number, text: string): object {
+    let reply: { block?: number; code?: string; detail?: string };
+    try {
+      reply = JSON.parse(text) as typeof reply;
+      this.observeBlock(reply.block);
+    } catch (error) {
+      throw status === 200 ? error : new ApiError(status, "not_json", text.slice(0, 200));
+    }
+    if (status !== 200) throw new ApiError(status, reply.code ?? "", reply.detail ?? "");
+    convertFields(reply);
+    return reply;
+  }
+}
+
+function parseUrl(text: string): URL {
+  const url = new URL(text);
+  const host = url.hostname;
+  const isLoopback =
+    host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
+  if (url.protocol !== "https:" && !(url.protocol === "http:" && isLoopback)) {
+    throw new RangeError(`urls has ${url.protocol}//${host}; use https://, or http:// on loopback`);
+  }
+  return url;
+}
