@@ -21,9 +21,10 @@ INSTALL_SCRIPTS = {
         go mod tidy""",
     ("go", "git"): f"""
         export GOPRIVATE=git.example GOMODCACHE=$PWD/.modules GOFLAGS=-modcacherw
-        export GIT_ALLOW_PROTOCOL=file GIT_CONFIG_COUNT=1
-        export GIT_CONFIG_KEY_0=url.file://$SOURCE.insteadOf
-        export GIT_CONFIG_VALUE_0=https://git.example/mergeledger
+        export GOPROXY=off GIT_CONFIG_GLOBAL=$PWD/.gitconfig
+        git config --global protocol.allow never
+        git config --global protocol.file.allow always
+        git config --global url.file://$SOURCE.insteadOf https://git.example/mergeledger
         go mod init shop
         go mod edit -replace mergeledger={GO_REPOSITORY}/clients/go@main
         go mod tidy""",
@@ -33,13 +34,13 @@ INSTALL_SCRIPTS = {
         npm install ./mergeledger-*.tgz""",
     ("typescript", "git"): """
         npm init --yes
-        npm install "git+file://$SOURCE#path:clients/typescript" """,
+        npm install git+file://$SOURCE""",
     ("python", "package"): """
         $PYTHON -m pip wheel --no-deps $SOURCE/clients/python
         $PYTHON -m pip install --target . "$(ls mergeledger-*.whl)[asyncio]" """,
     ("python", "git"): """
         $PYTHON -m pip install --target . \\
-            "mergeledger[asyncio] @ git+file://$SOURCE#subdirectory=clients/python" """,
+            "mergeledger[asyncio] @ git+file://localhost$SOURCE#subdirectory=clients/python" """,
 }
 EXAMPLES = {
     "go": ("main.go", "go run ."),
@@ -59,6 +60,7 @@ def repository(tmp_path_factory):
     directory = tmp_path_factory.mktemp("repository")
     ignore = shutil.ignore_patterns("node_modules", "dist", "__pycache__", ".*_cache")
     shutil.copytree(CLIENTS_DIRECTORY, directory / "clients", ignore=ignore)
+    shutil.copy(CLIENTS_DIRECTORY.parent / "package.json", directory)
     commit = "git -c user.name=test -c user.email=test@git.example commit -qm libraries"
     run_script(f"git init -qb main && git add . && {commit}", directory)
     return directory

@@ -30,6 +30,7 @@ mod feed_cache;
 mod feed_page;
 mod history_audit;
 mod id_audit;
+mod ids;
 pub mod index;
 mod legacy_settlements;
 mod options;
@@ -45,6 +46,7 @@ pub use feed::PaymentFeed;
 pub use feed_page::{FeedPage, FeedPosition};
 pub use history_audit::HistoryAuditReport;
 pub use id_audit::{DuplicateId, IdAuditReport};
+pub use ids::{DeriveIdError, derive_id, generate_payment_id};
 pub use mergeledger_protocol::client::Rejection;
 pub use mergeledger_protocol::config::{
     AdminCommand, Asset, ClusterConfig, NodeRecord, ShardPlacement, TokenRecord,
@@ -66,13 +68,5 @@ pub use options::{ClientOptions, Consistency};
 pub use profile::Profile;
 pub use results::{AccountAtBlock, AccountsAtBlock, BatchResult, SubmitResult};
 pub use scan::AccountScan;
-use uuid::{ContextV7, Timestamp, Uuid};
 
 pub use crate::core::ClientStatistics;
-
-/// Returns a new UUIDv7. Time-ordered IDs keep the cluster's duplicate check cheap.
-pub fn generate_payment_id() -> PaymentId {
-    // `Uuid::now_v7` takes a global lock. IDs of different threads need no order within a millisecond.
-    thread_local!(static CONTEXT: ContextV7 = const { ContextV7::new() });
-    PaymentId(Uuid::new_v7(CONTEXT.with(|context| Timestamp::now(context))).as_u128())
-}

@@ -99,7 +99,8 @@ class BlockingBackend:
 class _Batch(Generic[Item, Value]):
     items: list[Item] = field(default_factory=list)
     outcomes: Sequence[Value | Exception] | None = None
-    is_finished: threading.Event = field(default_factory=threading.Event)
+    outcome_lock: threading.Lock = field(default_factory=threading.Lock)
+    """The sender holds it. An event would make all waiters compete for the GIL at once."""
 
 
 class _Batcher(Generic[Item, Value]):
@@ -117,7 +118,9 @@ class _Batcher(Generic[Item, Value]):
             with self._lock:
                 batch = self._open_batch
                 if batch is None or len(batch.items) == MAX_MERGED_CALL_COUNT:
-                    batch, index = _Batch(), 0
+                    batch = _Batch()
+                    batch.outcome_lock.acquire()
+                    index = 0
                     self._open_batch = batch
                     self._active_count += 1
                 index = len(batch.items)
@@ -132,11 +135,12 @@ class _Batcher(Generic[Item, Value]):
                 self._close_batch(batch)
                 with self._lock:
                     self._active_count -= 1
-                batch.is_finished.set()
-        batch.is_finished.wait()
-        if batch.outcomes is None:
+                batch.outcome_lock.release()
+        with batch.outcome_lock:
+            outcomes = batch.outcomes
+        if outcomes is None:
             raise UnavailableError("the thread that sent this call's batch was interrupted")
-        if isinstance(outcome := batch.outcomes[index], Exception):
+        if isinstance(outcome := outcomes[index], Exception):
             raise outcome
         return outcome
 
