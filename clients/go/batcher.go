@@ -20,10 +20,12 @@ type call[Item, Value any] struct {
 	item  Item
 	value Value
 	err   error
+	// done is closed once value or err is set.
+	done chan struct{}
 }
 
 type batch[Item, Value any] struct {
-	calls []call[Item, Value]
+	calls []*call[Item, Value]
 	done  chan struct{}
 }
 
@@ -31,20 +33,15 @@ type batch[Item, Value any] struct {
 // older than its call.
 type batcher[Item, Value any] struct {
 	// handleBatch sets the value or the error of each call.
-	handleBatch func([]call[Item, Value])
+	handleBatch func([]*call[Item, Value])
 
 	mutex       sync.Mutex
 	openBatch   *batch[Item, Value]
 	activeCount int
 }
 
-// A future is the outcome of one call.
-type future[Item, Value any] struct {
-	batch *batch[Item, Value]
-	index int
-}
-
-func (b *batcher[Item, Value]) addItem(item Item) future[Item, Value] {
+func (b *batcher[Item, Value]) addItem(item Item) *call[Item, Value] {
+	added := &call[Item, Value]{item: item}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.openBatch == nil || len(b.openBatch.calls) == maxMergedCallCount {
@@ -52,8 +49,9 @@ func (b *batcher[Item, Value]) addItem(item Item) future[Item, Value] {
 		go b.sendBatch(b.openBatch, time.Duration(b.activeCount)*delayPerActiveBatch)
 		b.activeCount++
 	}
-	b.openBatch.calls = append(b.openBatch.calls, call[Item, Value]{item: item})
-	return future[Item, Value]{b.openBatch, len(b.openBatch.calls) - 1}
+	added.done = b.openBatch.done
+	b.openBatch.calls = append(b.openBatch.calls, added)
+	return added
 }
 
 func (b *batcher[Item, Value]) sendBatch(current *batch[Item, Value], delay time.Duration) {
@@ -71,17 +69,17 @@ func (b *batcher[Item, Value]) sendBatch(current *batch[Item, Value], delay time
 }
 
 // awaitValue returns ctx.Err() once ctx ends. The batch continues for its other calls.
-func (f future[Item, Value]) awaitValue(ctx context.Context) (value Value, err error) {
+func (c *call[Item, Value]) awaitValue(ctx context.Context) (value Value, err error) {
 	select {
-	case <-f.batch.done:
+	case <-c.done:
 	case <-ctx.Done():
 		select {
-		case <-f.batch.done:
+		case <-c.done:
 		default:
 			return value, ctx.Err()
 		}
 	}
-	return f.batch.calls[f.index].value, f.batch.calls[f.index].err
+	return c.value, c.err
 }
 
 // bisectAfterError runs handleHalf concurrently on both halves of calls if one row can have caused

@@ -54,8 +54,8 @@ func NewClient(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, transport: transport}
 	c.writes.handleBatch = c.submitMerged
-	c.accountReads.handleBatch = func(calls []call[uint64, *Account]) { readMerged(calls, c.GetAccounts) }
-	c.lookups.handleBatch = func(calls []call[string, *Payment]) { readMerged(calls, c.GetPayments) }
+	c.accountReads.handleBatch = func(calls []*call[uint64, *Account]) { readMerged(calls, c.GetAccounts) }
+	c.lookups.handleBatch = func(calls []*call[string, *Payment]) { readMerged(calls, c.GetPayments) }
 	return c, nil
 }
 
@@ -76,47 +76,46 @@ func (c *Client) observeBlock(block Block) {
 // An error, such as a role that is too low, means that this call has stored nothing. If ctx ends
 // during the call, the status is [Unknown] and the error is nil.
 func (c *Client) Submit(ctx context.Context, operation Operation) (Result, error) {
-	results, err := c.SubmitBatch(ctx, []Operation{operation})
-	return results[0], err
+	return awaitResult(ctx, c.startSubmission(ctx, operation))
 }
 
 // SubmitBatch is [Client.Submit] for any number of operations, which are unordered. It always
 // returns one result for each. The error is that of the first operation that has one, and all such
 // operations are [Invalid].
 func (c *Client) SubmitBatch(ctx context.Context, operations []Operation) (results []Result, firstError error) {
-	results = make([]Result, len(operations))
-	futures := make([]future[row, Result], len(operations))
-	firstError = ctx.Err()
+	calls := make([]*call[row, Result], len(operations))
 	for index, operation := range operations {
-		encoded, err := encodeRow(operation)
-		if err = cmp.Or(firstError, err); err != nil {
-			results[index] = encoded.createResult(Invalid, err)
-		} else {
-			results[index] = Result{ID: encoded.id, Key: encoded.key}
-			futures[index] = c.writes.addItem(encoded)
-		}
+		calls[index] = c.startSubmission(ctx, operation)
 	}
-	for index, future := range futures {
-		if future.batch == nil {
-			continue
-		}
-		if result, err := future.awaitValue(ctx); result.Status == "" {
-			results[index].Status, results[index].Message = Unknown, err.Error()
-		} else {
-			results[index], firstError = result, cmp.Or(firstError, err)
-		}
+	for _, call := range calls {
+		result, err := awaitResult(ctx, call)
+		results, firstError = append(results, result), cmp.Or(firstError, err)
 	}
 	return results, firstError
 }
 
-func (c *Client) submitMerged(calls []call[row, Result]) {
+func (c *Client) startSubmission(ctx context.Context, operation Operation) *call[row, Result] {
+	encoded, err := encodeRow(operation)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		done := make(chan struct{})
+		close(done)
+		return &call[row, Result]{value: encoded.createResult(Invalid, err), err: ctx.Err(), done: done}
+	}
+	return c.writes.addItem(encoded)
+}
+
+func awaitResult(ctx context.Context, call *call[row, Result]) (Result, error) {
+	result, err := call.awaitValue(ctx)
+	if result.Status == "" {
+		return call.item.createResult(Unknown, err), nil
+	}
+	return result, err
+}
+
+func (c *Client) submitMerged(calls []*call[row, Result]) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.config.Timeout)
 	defer cancel()
-	pending := make([]*call[row, Result], len(calls))
-	for index := range calls {
-		pending[index] = &calls[index]
-	}
-	c.submitPending(ctx, pending, false)
+	c.submitPending(ctx, calls, false)
 }
 
 // submitPending sets the outcome of each call. mayApply is whether an earlier attempt may apply.

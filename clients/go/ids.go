@@ -57,6 +57,11 @@ func formatTimeOrderedID(milliseconds int64, suffix [10]byte) string {
 func formatUUID(uuid [16]byte, version byte) string {
 	uuid[6] = uuid[6]&0x0f | version<<4
 	uuid[8] = uuid[8]&0x3f | 0x80
-	text := hex.EncodeToString(uuid[:])
-	return text[:8] + "-" + text[8:12] + "-" + text[12:16] + "-" + text[16:20] + "-" + text[20:]
+	text := []byte("00000000-0000-0000-0000-000000000000")
+	hex.Encode(text, uuid[:4])
+	hex.Encode(text[9:], uuid[4:6])
+	hex.Encode(text[14:], uuid[6:8])
+	hex.Encode(text[19:], uuid[8:10])
+	hex.Encode(text[24:], uuid[10:])
+	return string(text)
 }

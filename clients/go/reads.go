@@ -184,13 +184,13 @@ func (c *Client) sendRead(ctx context.Context, r request, reply any) error {
 	return err
 }
 
-func readMerged[ID, Value any](calls []call[ID, Value], readValues func(context.Context, []ID) ([]Value, error)) {
+func readMerged[ID, Value any](calls []*call[ID, Value], readValues func(context.Context, []ID) ([]Value, error)) {
 	ids := make([]ID, len(calls))
 	for index, call := range calls {
 		ids[index] = call.item
 	}
 	values, err := readValues(context.Background(), ids)
-	if bisectAfterError(err, calls, func(half []call[ID, Value]) { readMerged(half, readValues) }) {
+	if bisectAfterError(err, calls, func(half []*call[ID, Value]) { readMerged(half, readValues) }) {
 		return
 	}
 	for index := range calls {

@@ -10,7 +10,14 @@ from typing import Any
 from urllib.parse import urlencode
 
 from mergeledger._backend import Backend, Item, Value
-from mergeledger._submission import ROW_ERROR_STATUSES, Row, Submitter, encode_row, split_batches
+from mergeledger._submission import (
+    ROW_ERROR_STATUSES,
+    Row,
+    Submitter,
+    create_unknown_result,
+    encode_row,
+    split_batches,
+)
 from mergeledger._transport import AttemptHistory, Transport
 from mergeledger.errors import ApiError, LedgerError, UnavailableError
 from mergeledger.operations import (
@@ -78,10 +85,11 @@ class ClientCore:
     async def submit(self, operation: Operation | Settlement) -> Result:
         """Submit one operation. Concurrent calls share a request, but not each other's errors."""
         row = encode_row(operation)
+        del operation  # The garbage collector's time grows with the objects of waiting calls.
         try:
             return await self._merge_write(row)
         except UnavailableError as error:
-            return row.create_unknown_result(error)
+            return create_unknown_result(row, error)
 
     async def submit_batch(self, operations: Iterable[Operation | Settlement]) -> list[Result]:
         """Submit any number of operations, and return their results in the same order.

@@ -4,7 +4,9 @@ import bisect
 import itertools
 import json
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
+
+import orjson
 
 from mergeledger._backend import Backend
 from mergeledger._transport import AttemptHistory, Transport
@@ -19,30 +21,32 @@ ROW_ERROR_STATUSES = (400, 403, 413)
 """The rejections of a whole request that one of its rows can cause."""
 
 
-class Row(NamedTuple):
-    """An encoded operation. It has either an `id` or a `key`."""
-
-    id: str | None
-    key: str | None
-    text: str
-
-    def create_unknown_result(self, cause: object) -> Result:
-        return Result(self.id or "", "unknown", message=str(cause), key=self.key)
+Row = tuple[str | None, str | None, bytes]
+"""An operation's ID, key and JSON. The garbage collector skips a plain tuple of such values."""
 
 
 def encode_row(operation: Operation | Settlement) -> Row:
     fields = operation.encode_json()
-    return Row(fields.get("id"), fields.get("key"), json.dumps(fields))
+    try:
+        data = orjson.dumps(fields)
+    except orjson.JSONEncodeError:
+        # Only `json` escapes a lone surrogate, for which the gateway then returns `invalid`.
+        data = json.dumps(fields).encode()
+    return fields.get("id"), fields.get("key"), data
+
+
+def create_unknown_result(row: Row, cause: object) -> Result:
+    return Result(row[0] or "", "unknown", message=str(cause), key=row[1])
 
 
 def split_batches(rows: Iterable[Row], batch_size: int) -> Iterator[list[Row]]:
     batch: list[Row] = []
     byte_count = 0
     for row in rows:
-        byte_count += len(row.text)
+        byte_count += len(row[2])
         if batch and (len(batch) == batch_size or byte_count > _MAX_REQUEST_BYTES):
             yield batch
-            batch, byte_count = [], len(row.text)
+            batch, byte_count = [], len(row[2])
         batch.append(row)
     if batch:
         yield batch
@@ -63,12 +67,12 @@ class Submitter:
         outcomes: dict[int, Result | LedgerError] = {}
         pending = list(range(len(rows)))
         while pending:
-            sizes = itertools.accumulate(len(rows[index].text) for index in pending)
+            sizes = itertools.accumulate([len(rows[index][2]) for index in pending])
             sent = pending[: bisect.bisect(list(sizes), self._max_request_bytes) or 1]
-            body = '{"operations":[' + ",".join([rows[index].text for index in sent]) + "]}"
+            body = b'{"operations":[' + b",".join([rows[index][2] for index in sent]) + b"]}"
             try:
                 reply = await self._transport.send_request(
-                    "/v1/operations", body.encode(), deadline, attempts=attempts
+                    "/v1/operations", body, deadline, attempts=attempts
                 )
                 outcomes |= self._decode_results(rows, sent, reply["results"], attempts)
             except LedgerError as error:
@@ -104,10 +108,10 @@ class Submitter:
             )
             return first + second
         if isinstance(error, UnavailableError):
-            return [row.create_unknown_result(error) for row in rows]
+            return [create_unknown_result(row, error) for row in rows]
         if attempts.may_apply:
             cause = f"an earlier attempt may still apply; last failure: {error}"
-            return [row.create_unknown_result(cause) for row in rows]
+            return [create_unknown_result(row, cause) for row in rows]
         return [error] * len(rows)
 
     def _decode_results(
@@ -125,7 +129,7 @@ class Submitter:
         for index, fields in zip(indices, replies, strict=True):
             row, status = rows[index], fields["status"]
             if status == "invalid":
-                fields.update(id=row.id, key=row.key)
+                fields.update(id=row[0], key=row[1])
                 # A `reason`, such as a missing parent, depends on the time of the attempt.
                 if attempts.may_apply and (reason := fields.get("reason")):
                     message = f"an earlier attempt may still apply; last failure: {reason}"

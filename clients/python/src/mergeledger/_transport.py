@@ -1,13 +1,13 @@
 """HTTP requests with retries and failover. Every request that is sent here is idempotent."""
 
 import ipaddress
-import json
 import random
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Self
 
+import orjson
 import urllib3
 
 from mergeledger._backend import AttemptError, Backend, Response
@@ -117,7 +117,7 @@ class Transport:
 
     def _decode_response(self, response: Response) -> dict[str, Any]:
         try:
-            fields = json.loads(response.data)
+            fields = orjson.loads(response.data)
         except ValueError:
             fields = None
         if not isinstance(fields, dict):
@@ -162,7 +162,7 @@ def _is_truncated(response: Response) -> bool:
     ):
         return False
     try:
-        json.loads(response.data)
+        orjson.loads(response.data)
     except ValueError:
         return True
     return False

@@ -16,9 +16,8 @@ _UUID_PATTERN = re.compile(r"[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
 
 def generate_id() -> str:
     """Return a UUIDv7. The ledger checks time-ordered IDs for duplicates fastest."""
-    milliseconds = f"{time.time_ns() // 1_000_000:012x}"
-    random = os.urandom(9).hex()
-    return f"{milliseconds[:8]}-{milliseconds[8:]}-7{random[:3]}-8{random[3:6]}-{random[6:]}"
+    digits = ((time.time_ns() // 1_000_000).to_bytes(6) + os.urandom(9)).hex()
+    return f"{digits[:8]}-{digits[8:12]}-7{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"
 
 
 def derive_id(created_at: int, key: str) -> str:
@@ -70,6 +69,14 @@ class Leg:
     amount: int
     asset: int
 
+    def encode_json(self) -> dict[str, str]:
+        return {
+            "from": f"{self.from_account!s}",
+            "to": f"{self.to_account!s}",
+            "amount": f"{self.amount!s}",
+            "asset": f"{self.asset!s}",
+        }
+
 
 @dataclass(frozen=True, kw_only=True)
 class Operation:
@@ -93,11 +100,17 @@ class Transfer(Operation):
     memo: str = ""
 
     def encode_json(self) -> dict[str, Any]:
-        fields = _encode_fields({"id": self.id, "code": self.code, "reference": self.reference})
-        if self.memo:
-            fields["memo"] = self.memo
-        legs = [_encode_fields(vars(leg)) for leg in self.legs]
-        return {"type": self.type, "legs": legs, **fields}
+        # This is the hot path, so it avoids `_encode_fields`, and omits defaults.
+        fields: dict[str, Any] = {
+            "type": "transfer",
+            "id": self.id if self.id is None or isinstance(self.id, bool) else str(self.id),
+            "legs": [leg.encode_json() for leg in self.legs],
+        }
+        if self.code != 0 or self.reference != 0 or self.memo:
+            fields |= _encode_fields({"code": self.code, "reference": self.reference})
+            if self.memo:
+                fields["memo"] = self.memo
+        return fields
 
 
 @dataclass(frozen=True)
@@ -206,7 +219,7 @@ class Capture(Settlement):
     leg: int | None = None
 
     def encode_json(self) -> dict[str, Any]:
-        extra_legs = [_encode_fields(vars(leg)) for leg in self.extra_legs]
+        extra_legs = [leg.encode_json() for leg in self.extra_legs]
         return {**super().encode_json(), "extra_legs": extra_legs}
 
 

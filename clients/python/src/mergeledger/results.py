@@ -43,6 +43,11 @@ class Result:
 
     @classmethod
     def decode_json(cls, fields: dict[str, Any]) -> Self:
+        if cls is Result and fields.keys() == _COMMIT_FIELD_NAMES:
+            # The constructor of a frozen dataclass takes five times as long.
+            result = object.__new__(cls)
+            object.__setattr__(result, "__dict__", _DEFAULT_RESULT_FIELDS | fields)
+            return result
         return cls(
             id=fields["id"] or fields.get("settlement_id", ""),
             status=fields["status"],
@@ -56,6 +61,10 @@ class Result:
             key=fields.get("key"),
             settlement_id=fields.get("settlement_id"),
         )
+
+
+_COMMIT_FIELD_NAMES = {"id", "status", "block"}
+_DEFAULT_RESULT_FIELDS = vars(Result("", "unknown"))
 
 
 @dataclass(frozen=True)
