@@ -147,3 +147,18 @@ def test_every_operation_and_read_is_exact(cluster, start_driver):
         expected += page["operations"]
         query = f"cursor={page['next_cursor']}"
     assert_equivalent(actual, expected[: len(actual)])
+
+
+def test_feed_partitions_have_each_operation_once(start_driver, accounts):
+    driver, transfers = start_driver(), [create_transfer(accounts) for _ in range(50)]
+    blocks = [result["block"] for result in driver.submit_operations(transfers)]
+    counts = [0, 0]
+    for index in range(2):
+        start, page = {"block": min(blocks)}, {"block": 0}
+        while page["block"] < max(blocks):
+            page = driver.call_method("read_feed", limit=10, partition=[index, 2], **start)
+            counts[index] += sum(
+                item.get("legs") == transfers[0]["legs"] for item in page["operations"]
+            )
+            start = {"cursor": page["next_cursor"]}
+    assert (sum(counts), min(counts) > 0) == (50, True)

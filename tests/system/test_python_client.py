@@ -180,7 +180,7 @@ def test_close_account_finishes_after_a_refusal_and_an_unfreeze():
     def try_close_account():
         """Returns the reason of the refusal, if any."""
         try:
-            recipes["close_account"](7, recipes["TREASURY"])
+            recipes["close_account"](recipes["CREATED_AT"], 7, recipes["TREASURY"])
         except recipes["NotCommittedError"] as error:
             return error.result.reason
 

@@ -12,6 +12,8 @@ from conftest import ACCOUNT_IDS
 
 from mergeledger import Client, CreateAccount, Hold, Leg, Mint, Transfer, UpdateAccount, generate_id
 
+CREATED_AT = 1_798_761_600_000
+
 
 @pytest.fixture(scope="module")
 def recipes(cluster):
@@ -25,11 +27,13 @@ def recipes(cluster):
 
 
 def commit_hold(recipes, payer, amount):
-    return recipes.commit_operation(generate_id(), Hold(payer, amount, 1, 900)).id
+    return recipes.commit_operation(CREATED_AT, generate_id(), Hold(payer, amount, 1, 900)).id
 
 
 def commit_transfer(recipes, payer, payee, amount):
-    return recipes.commit_operation(generate_id(), Transfer([Leg(payer, payee, amount, 1)])).id
+    return recipes.commit_operation(
+        CREATED_AT, generate_id(), Transfer([Leg(payer, payee, amount, 1)])
+    ).id
 
 
 def get_balances(client, *account_ids):
@@ -92,8 +96,8 @@ def test_refused_step_is_repeated_and_commits_once(recipes, client, accounts, na
     order = commit_transfer(recipes, customer, merchant, 30)
     run_step = {
         "refund": partial(recipes.commit_refund, "a", order, amount=10),
-        "sweep": partial(recipes.sweep_account, generate_id(), merchant, customer),
-        "close": partial(recipes.close_account, merchant, customer),
+        "sweep": partial(recipes.sweep_account, CREATED_AT, generate_id(), merchant, customer),
+        "close": partial(recipes.close_account, CREATED_AT, merchant, customer),
     }[name]
     with freeze_credits(client, customer):
         for _ in range(2):
@@ -110,9 +114,11 @@ def test_refused_step_is_repeated_and_commits_once(recipes, client, accounts, na
 def test_payroll_rerun_pays_only_the_refused_salaries(recipes, client, accounts):
     salaries = dict.fromkeys(accounts, 10)
     with freeze_credits(client, accounts[1]):
-        assert [result.account for result in recipes.pay_salaries("02", salaries)] == [accounts[1]]
+        assert [result.account for result in recipes.pay_salaries(CREATED_AT, "02", salaries)] == [
+            accounts[1]
+        ]
     for _ in range(2):
-        assert recipes.pay_salaries("02", salaries) == []
+        assert recipes.pay_salaries(CREATED_AT, "02", salaries) == []
     assert get_balances(client, *accounts) == [110, 10]
 
 
@@ -146,9 +152,9 @@ def test_closing_leaves_held_money_to_the_merchant(
     if not is_concurrent:
         client.submit(hold)
     for _ in range(2):
-        assert recipes.close_account(customer, payout_account) == 80
+        assert recipes.close_account(CREATED_AT, customer, payout_account) == 80
     recipes.commit_capture("a", hold.id, to_account=merchant, amount=70, release_remainder=True)
-    assert recipes.close_account(customer, payout_account) == 0
+    assert recipes.close_account(CREATED_AT, customer, payout_account) == 0
     assert get_balances(client, *accounts, merchant) == [0, 30, 70]
     assert client.get_account(customer).ceiling == 0
 
@@ -168,29 +174,29 @@ def test_closing_pays_out_once_after_a_crash_at_each_write(recipes, client, acco
     monkeypatch.setattr(recipes.client._core._transport, "send_request", crash_after_new_write)
     for _ in range(3):
         with pytest.raises(InterruptedError):
-            recipes.close_account(customer, payout_account)
-    assert recipes.close_account(customer, payout_account) == 0
+            recipes.close_account(CREATED_AT, customer, payout_account)
+    assert recipes.close_account(CREATED_AT, customer, payout_account) == 0
     assert get_balances(client, *accounts) == [0, 100]
 
 
 def test_closing_finishes_after_an_unfreeze_and_a_later_credit(recipes, client, accounts):
     customer, payout_account = accounts
     freeze = UpdateAccount(customer, credits_frozen=True)
-    recipes.commit_operation(f"close-{customer}-freeze", freeze)
-    recipes.sweep_account(f"close-{customer}-payout", customer, payout_account)
+    recipes.commit_operation(CREATED_AT, f"close-{customer}-freeze", freeze)
+    recipes.sweep_account(CREATED_AT, f"close-{customer}-payout", customer, payout_account)
     client.submit(UpdateAccount(customer, credits_frozen=False))
     client.submit(Mint(customer, 7, 1))
     for _ in range(2):
-        assert recipes.close_account(customer, payout_account) == 0
+        assert recipes.close_account(CREATED_AT, customer, payout_account) == 0
         assert get_balances(client, *accounts) == [0, 107]
     assert client.get_account(customer).credits_frozen
 
 
 def test_closing_sets_the_limits_of_a_reopened_account(recipes, client, accounts):
     customer, payout_account = accounts
-    assert recipes.close_account(customer, payout_account) == 0
+    assert recipes.close_account(CREATED_AT, customer, payout_account) == 0
     reopening = UpdateAccount(customer, floor=-500, ceiling=500, debits_frozen=False)
     assert client.submit(reopening).status == "committed"
-    assert recipes.close_account(customer, payout_account) == 0
+    assert recipes.close_account(CREATED_AT, customer, payout_account) == 0
     account = client.get_account(customer)
     assert (account.floor, account.ceiling, account.debits_frozen) == (0, 0, True)
