@@ -124,6 +124,7 @@ type SettlementList struct {
 
 // A SettledLeg is a leg with its Remainder. To is nil for a hold without a bound payee.
 type SettledLeg struct {
+	Leg       uint16  `json:"leg"`
 	From      uint64  `json:"from,string"`
 	To        *uint64 `json:"to,string"`
 	Amount    int64   `json:"amount,string"`

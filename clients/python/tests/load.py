@@ -4,6 +4,8 @@ Usage: load.py asyncio|python URL TOKEN CALLER_COUNT CALLS_PER_CALLER
 """
 
 import asyncio
+import gc
+import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -41,6 +43,8 @@ def run_threads(url, token, caller_count, call_count):
 
 
 if __name__ == "__main__":
+    if threshold := os.environ.get("GC_THRESHOLD"):
+        gc.set_threshold(int(threshold))
     arguments, start_time = [*sys.argv[2:4], *map(int, sys.argv[4:])], time.monotonic()
     if sys.argv[1] == "asyncio":
         asyncio.run(run_tasks(*arguments))

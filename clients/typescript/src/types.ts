@@ -191,7 +191,7 @@ export interface Payment extends Annotations, Partial<Leg> {
 }
 
 export interface SettlementList {
-  legs: (Omit<Leg, "to"> & { to: bigint | null; payer: bigint; remainder: bigint })[];
+  legs: (Omit<Leg, "to"> & { leg: number; to: bigint | null; payer: bigint; remainder: bigint })[];
   /** The committed and refused ones, oldest first. */
   settlements: Payment[];
   block: number;

@@ -165,7 +165,9 @@ class ClientCore:
             f"/v1/payments/{derive_uuid(payment_id)}/settlements", current=True
         )
         remainders = [int(leg["remainder"]) for leg in reply["legs"]]
-        return SettlementList(remainders, list(map(Payment.decode_json, reply["settlements"])))
+        indices = [leg.get("leg", index) for index, leg in enumerate(reply["legs"])]
+        settlements = list(map(Payment.decode_json, reply["settlements"]))
+        return SettlementList(remainders, settlements, indices)
 
     async def get_account(self, account_id: int, *, current: bool = True) -> Account | None:
         """Read one account, as in `get_accounts`. Concurrent calls share a request."""

@@ -222,10 +222,14 @@ class SettlementResult(Result):
 
 @dataclass(frozen=True)
 class SettlementList:
-    """The remainder of each leg, and the committed and refused settlements, oldest first."""
+    """The remainder of each leg, and the committed and refused settlements, oldest first.
+
+    `leg_indices` has the leg of each remainder, because a credential may see only some legs.
+    """
 
     remainders: list[int]
     settlements: list[Payment]
+    leg_indices: list[int]
 
 
 @dataclass(frozen=True)
