@@ -3,19 +3,28 @@
 //! A transfer is its leg count (one byte), a *group* with its code and the halves of its reference,
 //! and a group for each leg. A group is two bytes that hold each field's width in four bits, and
 //! then the fields in that many little-endian bytes. Unlike varints, a group is written, read and
-//! skipped without a branch on a value. Any other body is a zero byte and then postcard.
+//! skipped without a branch on a value.
 //!
 //! With [`MEMO_FLAG`] in the leg count, the first group is followed by the memo: its length (one byte)
 //! and its UTF-8.
+//!
+//! A hold or a settlement is its tag, its length (two bytes), and [groups](wallet). Any other body is
+//! a zero byte and then postcard.
+
+mod wallet;
 
 use mergeledger_types::{
-    AccountId, AssetId, Body, BodyView, CallerData, Leg, MAX_LEG_COUNT, MAX_MEMO_BYTES, Operation,
-    OperationTable, PaymentId,
+    AccountId, AssetId, Body, BodyView, CallerData, Leg, Legs, MAX_LEG_COUNT, MAX_MEMO_BYTES,
+    Operation, OperationTable, PaymentId,
 };
 
+use self::wallet::{decode_hold, decode_settlement, encode_hold, encode_settlement};
+use crate::varint::{decode_varint, push_varint};
 use crate::{DecodeError, decode_prefix, encode_into};
 
 const POSTCARD_TAG: u8 = 0;
+const HOLD_TAG: u8 = 0x80;
+const SETTLEMENT_TAG: u8 = 0x81;
 const MEMO_FLAG: u8 = 1 << 6;
 const FIELD_COUNT: usize = 4;
 const WIDTHS_BYTES: usize = 2;
@@ -35,6 +44,22 @@ const FIELD_MASKS: [u64; WORD_BYTES + 1] = {
     masks
 };
 
+/// What precedes the fields of a body.
+enum Header {
+    Transfer {
+        leg_count: usize,
+        has_memo: bool,
+    },
+    /// `excess_bytes` is the length of the input after the body.
+    Hold {
+        excess_bytes: usize,
+    },
+    Settlement {
+        excess_bytes: usize,
+    },
+    Postcard,
+}
+
 #[inline]
 pub fn encode_body<'a>(body: impl Into<BodyView<'a>>, output: &mut Vec<u8>) {
     match body.into() {
@@ -42,8 +67,34 @@ pub fn encode_body<'a>(body: impl Into<BodyView<'a>>, output: &mut Vec<u8>) {
         BodyView::Transfer { legs, data } if has_compact_form(legs, data) => {
             encode_transfer(legs, data, output)
         }
-        BodyView::Other(body) => encode_into(&(POSTCARD_TAG, body), output),
+        BodyView::Other(body) => encode_other_body(body, output),
         body => encode_into(&(POSTCARD_TAG, body.to_body()), output),
+    }
+}
+
+fn encode_other_body(body: &Body, output: &mut Vec<u8>) {
+    const HEADER_BYTES: usize = 1 + size_of::<u16>();
+    let start = output.len();
+    match body {
+        Body::Hold(hold) => {
+            output.extend_from_slice(&[HOLD_TAG, 0, 0]);
+            encode_hold(hold, output);
+        }
+        Body::Settlement(settlement) if settlement.legacy.is_none() => {
+            output.extend_from_slice(&[SETTLEMENT_TAG, 0, 0]);
+            encode_settlement(settlement, output);
+        }
+        _ => return encode_into(&(POSTCARD_TAG, body), output),
+    }
+    match u16::try_from(output.len() - start - HEADER_BYTES) {
+        Ok(length) => {
+            output[start + 1..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes())
+        }
+        // Only an invalid body is so long.
+        Err(_) => {
+            output.truncate(start);
+            encode_into(&(POSTCARD_TAG, body), output);
+        }
     }
 }
 
@@ -84,14 +135,44 @@ fn encode_transfer(
         encode_group([code.into(), reference as u64, (reference >> 64) as u64, 0], output);
     }
     encode_memo(memo, output);
-    for &Leg { from, to, amount, asset } in legs {
-        encode_group([from.0, to.0, amount, asset.0.into()], output);
+    legs.iter().for_each(|&leg| encode_leg(leg, output));
+}
+
+#[inline(always)]
+fn encode_leg(Leg { from, to, amount, asset }: Leg, output: &mut Vec<u8>) {
+    encode_group([from.0, to.0, amount, asset.0.into()], output);
+}
+
+/// Appends their count (a [varint](crate::varint)), and a group for each.
+#[inline]
+pub fn encode_leg_list(legs: &[Leg], output: &mut Vec<u8>) {
+    push_varint(legs.len() as u64, output);
+    legs.iter().for_each(|&leg| encode_leg(leg, output));
+}
+
+pub fn decode_leg_list(input: &mut &[u8]) -> Result<Legs, DecodeError> {
+    let mut legs = Legs::new();
+    for _ in 0..decode_varint(input)? {
+        legs.push(decode_leg(input)?);
     }
+    Ok(legs)
+}
+
+#[inline]
+pub fn skip_leg_list(input: &mut &[u8]) -> Result<(), DecodeError> {
+    (0..decode_varint(input)?).try_for_each(|_| skip_group(input))
 }
 
 /// Decodes one body from the start of `input`, and advances `input` past it.
 pub fn decode_body(input: &mut &[u8]) -> Result<Body, DecodeError> {
-    let Some((leg_count, has_memo)) = decode_tag(input)? else { return decode_prefix(input) };
+    let (leg_count, has_memo) = match decode_header(input)? {
+        Header::Transfer { leg_count, has_memo } => (leg_count, has_memo),
+        Header::Hold { excess_bytes } => return decode_hold(input, excess_bytes).map(Body::Hold),
+        Header::Settlement { excess_bytes } => {
+            return decode_settlement(input, excess_bytes).map(Body::Settlement);
+        }
+        Header::Postcard => return decode_prefix(input),
+    };
     let CallerData { code, reference, memo } = decode_caller_data(input, has_memo)?;
     let legs = (0..leg_count).map(|_| decode_leg(input)).collect::<Result<_, _>>()?;
     Ok(Body::Transfer { legs, code, reference, memo: memo.into() })
@@ -104,9 +185,11 @@ pub fn decode_body_into(
     id: PaymentId,
     operations: &mut OperationTable,
 ) -> Result<(), DecodeError> {
-    let Some((leg_count, has_memo)) = decode_tag(input)? else {
-        return decode_prefix(input).map(|body| operations.push_operation(Operation { id, body }));
+    let mut fields = *input;
+    let Header::Transfer { leg_count, has_memo } = decode_header(&mut fields)? else {
+        return decode_body(input).map(|body| operations.push_operation(Operation { id, body }));
     };
+    *input = fields;
     let data = decode_caller_data(input, has_memo)?;
     operations.try_push_transfer(
         id,
@@ -143,11 +226,16 @@ fn decode_leg(input: &mut &[u8]) -> Result<Leg, DecodeError> {
     Ok(Leg { from: AccountId(from), to: AccountId(to), amount, asset })
 }
 
-/// Advances `input` past one body, without validating the fields of a transfer.
+/// Advances `input` past one body, without validating all its fields.
 #[inline]
 pub fn skip_body(input: &mut &[u8]) -> Result<(), DecodeError> {
-    let Some((leg_count, has_memo)) = decode_tag(input)? else {
-        return decode_prefix::<Body>(input).map(drop);
+    let (leg_count, has_memo) = match decode_header(input)? {
+        Header::Transfer { leg_count, has_memo } => (leg_count, has_memo),
+        Header::Hold { excess_bytes } | Header::Settlement { excess_bytes } => {
+            *input = &input[input.len() - excess_bytes..];
+            return Ok(());
+        }
+        Header::Postcard => return decode_prefix::<Body>(input).map(drop),
     };
     skip_group(input)?;
     if has_memo {
@@ -163,13 +251,23 @@ fn skip_group(input: &mut &[u8]) -> Result<(), DecodeError> {
     Ok(())
 }
 
-/// Returns the leg count and whether there is a memo, or `None` if the body is in postcard.
 #[inline(always)]
-fn decode_tag(input: &mut &[u8]) -> Result<Option<(usize, bool)>, DecodeError> {
+fn decode_header(input: &mut &[u8]) -> Result<Header, DecodeError> {
     let &tag = input.split_off_first().ok_or(DecodeError::Truncated)?;
+    let mut decode_excess_bytes = || {
+        let (&length, fields) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+        *input = fields;
+        fields.len().checked_sub(u16::from_le_bytes(length).into()).ok_or(DecodeError::Truncated)
+    };
     match usize::from(tag & !MEMO_FLAG) {
-        leg_count @ 1..=MAX_LEG_COUNT => Ok(Some((leg_count, tag & MEMO_FLAG != 0))),
-        _ if tag == POSTCARD_TAG => Ok(None),
+        leg_count @ 1..=MAX_LEG_COUNT => {
+            Ok(Header::Transfer { leg_count, has_memo: tag & MEMO_FLAG != 0 })
+        }
+        _ if tag == HOLD_TAG => Ok(Header::Hold { excess_bytes: decode_excess_bytes()? }),
+        _ if tag == SETTLEMENT_TAG => {
+            Ok(Header::Settlement { excess_bytes: decode_excess_bytes()? })
+        }
+        _ if tag == POSTCARD_TAG => Ok(Header::Postcard),
         leg_count => Err(DecodeError::from_value("leg count", leg_count, 1..=MAX_LEG_COUNT)),
     }
 }
@@ -177,7 +275,7 @@ fn decode_tag(input: &mut &[u8]) -> Result<Option<(usize, bool)>, DecodeError> {
 #[inline(always)]
 fn narrow_field<T: TryFrom<u64>>(value: u64) -> Result<T, DecodeError> {
     value.try_into().map_err(|_| {
-        DecodeError::from_value("code or asset", value, 0..1_u128 << (8 * size_of::<T>()))
+        DecodeError::from_value("field of a body", value, 0..1_u128 << (8 * size_of::<T>()))
     })
 }
 

@@ -11,8 +11,9 @@ use mergeledger_protocol::packed::{PackedColumn, encode_packed};
 use mergeledger_protocol::peer::PeerFrame;
 use mergeledger_protocol::{DecodeError, decode, encode};
 use mergeledger_types::{
-    AccountId, ActorId, AssetId, Body, Leg, Limits, Operation, OperationTable, PaymentId,
-    SupplyChange,
+    AccountId, ActorId, AssetId, Body, Expiry, Hold, HoldState, HoldStatus, Leg, LegPortion,
+    Limits, Operation, OperationTable, ParentLeg, ParentState, PaymentId, Settlement,
+    SettlementAction, SupplyChange,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -42,6 +43,7 @@ fn generate_operations() -> impl Strategy<Value = OperationTable> {
             Body::CreateAccount { account: to, asset, limits: Limits::default(), reference: 0 }
         }),
         1 => Just(Body::Cancel),
+        2 => generate_wallet_body(),
     ];
     let generate_table = |body: BoxedStrategy<Body>| {
         let create_operation = |(id, body)| Operation { id: PaymentId(id), body };
@@ -73,7 +75,123 @@ fn generate_field() -> impl Strategy<Value = u64> + Clone {
     (any::<u64>(), 0..=64u32).prop_map(|(value, shift)| value.unbounded_shr(shift))
 }
 
+fn generate_wallet_body() -> impl Strategy<Value = Body> {
+    let fields = (prop::array::uniform::<_, 12>(generate_field()), any::<[bool; 14]>());
+    (fields, 0..5_u8, [0..4_usize, 0..4, 0..4], MEMO).prop_map(
+        |((values, flags), kind, counts, memo)| {
+            let join_values =
+                |index: usize| u128::from(values[index]) << 64 | u128::from(values[index + 1]);
+            let leg = create_leg(values[0], values[1], values[2], values[3] as u32);
+            let (Leg { from, to, amount, asset }, memo) = (leg, memo.into());
+            let (code, reference) = (values[4] as u16, join_values(5));
+            let leg_index = flags[0].then_some(values[7] as u16);
+            let portion = LegPortion { leg_index, amount: flags[1].then_some(values[8]) };
+            let action = match kind {
+                0 => SettlementAction::Capture {
+                    portion,
+                    to: flags[2].then_some(to),
+                    release_remainder: flags[3],
+                    extra_legs: vec![leg; counts[0]].into(),
+                },
+                1 => SettlementAction::Void,
+                2 => SettlementAction::Refund(vec![portion; counts[0]]),
+                3 => SettlementAction::Expire,
+                _ => {
+                    let expiry = match flags[4] {
+                        true => Expiry::AtMillis(values[7]),
+                        false => Expiry::AfterSeconds(values[7] as u32),
+                    };
+                    let to = flags[5].then_some(to);
+                    return Body::Hold(Hold {
+                        from,
+                        to,
+                        amount,
+                        asset,
+                        expiry,
+                        code,
+                        reference,
+                        memo,
+                    });
+                }
+            };
+            let statuses =
+                [HoldStatus::Open, HoldStatus::Captured, HoldStatus::Voided, HoldStatus::Expired];
+            let parent_leg = ParentLeg {
+                source: to,
+                payer: from,
+                asset,
+                remainder: values[9],
+                is_refund: flags[6],
+            };
+            let state = ParentState {
+                legs: vec![parent_leg; counts[1]].into(),
+                hold: flags[7].then_some(HoldState {
+                    to: flags[8].then_some(from),
+                    placed_at_micros: values[10],
+                    expires_at_micros: values[11],
+                    status: statuses[counts[2]],
+                }),
+                code: !code,
+                reference: join_values(8),
+                settlement_count: values[10] as u32,
+            };
+            Body::Settlement(Box::new(Settlement {
+                code: flags[9].then_some(code),
+                reference: flags[10].then_some(reference),
+                memo,
+                parent_state: flags[11].then_some(state),
+                legacy: (flags[12] && flags[13]).then(Box::default),
+                ..Settlement::new(PaymentId(join_values(0)), PaymentId(join_values(2)), action)
+            }))
+        },
+    )
+}
+
+fn check_body_round_trip(body: Body) -> Result<(), TestCaseError> {
+    let mut bytes = Vec::new();
+    encode_body(&body, &mut bytes);
+    let body_bytes = bytes.len();
+    encode_body(&body, &mut bytes);
+    let mut input = bytes.as_slice();
+    skip_body(&mut input)?;
+    prop_assert_eq!(decode_body(&mut input)?, body);
+    prop_assert!(input.is_empty());
+    for length in 0..body_bytes.min(1000) {
+        prop_assert!(decode_body(&mut &bytes[..length]).is_err());
+        prop_assert!(skip_body(&mut &bytes[..length]).is_err());
+    }
+    Ok(())
+}
+
+#[test]
+fn settlement_above_64_kib_round_trips() {
+    let action = SettlementAction::Refund(vec![LegPortion::default(); 40_000]);
+    let settlement = Settlement::new(PaymentId(1), PaymentId(2), action);
+    check_body_round_trip(settlement.into_operation().body).unwrap();
+}
+
 proptest! {
+    #[test]
+    fn wallet_body_round_trips_and_rejects_truncation(body in generate_wallet_body()) {
+        check_body_round_trip(body)?;
+    }
+
+    #[test]
+    fn changed_wallet_body_is_skipped_and_decoded_to_the_same_offset(
+        body in generate_wallet_body(),
+        (offset, value) in any::<(prop::sample::Index, u8)>(),
+    ) {
+        let mut bytes = Vec::new();
+        encode_body(&body, &mut bytes);
+        *offset.get_mut(&mut bytes) = value;
+        bytes.extend([0; 40]);
+        let (mut skipped, mut decoded) = (bytes.as_slice(), bytes.as_slice());
+        let skip_result = skip_body(&mut skipped);
+        if decode_body(&mut decoded).is_ok() {
+            prop_assert_eq!((skip_result, skipped), (Ok(()), decoded));
+        }
+    }
+
     #[test]
     fn transfer_body_round_trips_and_rejects_truncation(
         legs in vec(prop::array::uniform(generate_field()), 0..19),
@@ -82,18 +200,7 @@ proptest! {
         let legs = legs.into_iter().map(|[from, to, amount, asset]| create_leg(from, to, amount, asset as u32));
         let reference = u128::from(high) << 64 | u128::from(low);
         let body = Body::Transfer { legs: legs.collect(), code: code as u16, reference, memo: Default::default() };
-        let mut bytes = Vec::new();
-        encode_body(&body, &mut bytes);
-        let body_bytes = bytes.len();
-        encode_body(&body, &mut bytes);
-        let mut input = bytes.as_slice();
-        skip_body(&mut input)?;
-        prop_assert_eq!(decode_body(&mut input)?, body);
-        prop_assert!(input.is_empty());
-        for length in 0..body_bytes {
-            prop_assert!(decode_body(&mut &bytes[..length]).is_err());
-            prop_assert!(skip_body(&mut &bytes[..length]).is_err());
-        }
+        check_body_round_trip(body)?;
     }
 
     #[test]

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
 use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK, get_id_key};
-use super::page::{BodyOffsets, Page, PageSections, RowFormat, encode_pages};
+use super::page::{Page, PageEncoder, RowFormat};
 
 /// The typical encoded size of a plain transfer, rounded up.
 pub(super) const OPERATION_BYTES: usize = 32;
@@ -104,8 +104,6 @@ pub(super) struct MemoryBlock {
     pub outlier_filter: Vec<u8>,
     /// Contains the IDs of all outliers.
     pub outlier_range: KeyRange,
-    /// By page, so that a lookup decodes only its own body. Empty in a loaded block.
-    body_offsets: Vec<BodyOffsets>,
 }
 
 impl MemoryBlock {
@@ -123,7 +121,7 @@ impl MemoryBlock {
                 }
             }
         });
-        let (pages, body_offsets) = encode_pages(decided, &row_format, &hashes);
+        let encoder = PageEncoder::new(decided, &row_format, &hashes);
         let mut outliers = Vec::with_capacity(outlier_count);
         if outlier_count > 0 {
             let mut ids = rows.iter().map(|row| row.id);
@@ -133,9 +131,9 @@ impl MemoryBlock {
             });
         }
 
-        let filter_bytes = if pages.len() > 1 { compute_filter_bytes(hashes.len()) } else { 0 };
-        let page_bytes: usize = pages.iter().flatten().map(Vec::len).sum();
-        let mut body = Vec::with_capacity(filter_bytes + page_bytes);
+        let has_filter = encoder.get_page_count() > 1;
+        let filter_bytes = if has_filter { compute_filter_bytes(hashes.len()) } else { 0 };
+        let mut body = Vec::with_capacity(filter_bytes + encoder.estimate_bytes());
         if filter_bytes > 0 {
             body.resize(filter_bytes, 0);
             hashes.iter().for_each(|&hash| insert_hash(&mut body, hash));
@@ -148,9 +146,12 @@ impl MemoryBlock {
             dense_range,
             row_format,
             filter: Extent::new(0, &body),
-            pages: pages.iter().map(|sections| append_page(sections, &mut body)).collect(),
+            pages: encoder.append_pages(&mut body),
         };
-        Self::new(EncodedBlock { header, body: body.into() }, outliers, body_offsets)
+        // An allocator may not shrink in place, and only the length counts as the block's memory.
+        let is_oversized = body.capacity() > body.len() + body.len() / 4;
+        let body = if is_oversized { Bytes::copy_from_slice(&body) } else { body.into() };
+        Self::new(EncodedBlock { header, body }, outliers)
     }
 
     /// Validates a block from a checkpoint or a sibling, so that later reads of it cannot fail.
@@ -167,34 +168,20 @@ impl MemoryBlock {
         {
             return Err(DecodeError::Malformed("the pages do not have operation_count operations"));
         }
-        encoded.collect_outliers().map(|outliers| Self::new(encoded, outliers, Vec::new()))
+        encoded.collect_outliers().map(|outliers| Self::new(encoded, outliers))
     }
 
-    fn new(
-        encoded: EncodedBlock,
-        mut outliers: Vec<IndexEntry>,
-        body_offsets: Vec<BodyOffsets>,
-    ) -> Self {
+    fn new(encoded: EncodedBlock, mut outliers: Vec<IndexEntry>) -> Self {
         outliers.shrink_to_fit();
         let outlier_filter = build_filter(outliers.iter().map(|entry| entry.get_hash()));
         let mut range = KeyRange::EMPTY;
         outliers.iter().for_each(|entry| range.include_key(entry.0));
-        Self {
-            encoded,
-            outliers,
-            outlier_filter,
-            outlier_range: range.to_index_range(),
-            body_offsets,
-        }
+        Self { encoded, outliers, outlier_filter, outlier_range: range.to_index_range() }
     }
 
     pub fn parse_page(&self, page_index: usize) -> Page<'_> {
         let page = self.encoded.parse_page(self.encoded.header.pages[page_index]);
-        let page = page.expect("a page in memory is well-formed");
-        match self.body_offsets.get(page_index) {
-            Some(offsets) => page.with_body_offsets(offsets),
-            None => page,
-        }
+        page.expect("a page in memory is well-formed")
     }
 
     pub fn get_block(&self) -> BlockNumber {
@@ -226,13 +213,12 @@ impl MemoryBlock {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let Self { encoded, outliers, outlier_filter, body_offsets, .. } = self;
+        let Self { encoded, outliers, outlier_filter, .. } = self;
         size_of::<Self>()
             + encoded.body.len()
             + size_of_val(&encoded.header.pages[..])
             + size_of_val(&outliers[..])
             + outlier_filter.len()
-            + body_offsets.iter().map(|offsets| size_of_val(&offsets[..])).sum::<usize>()
     }
 }
 
@@ -244,12 +230,6 @@ pub(super) fn count_blocks_through(blocks: &[Arc<MemoryBlock>], last_block: Bloc
     let start = blocks.len() - clamp_count(newest.get_block().0.saturating_sub(last_block.0));
     let end = clamp_count(last_block.0.saturating_add(1).saturating_sub(oldest.get_block().0));
     start + blocks[start..end].partition_point(|block| block.get_block() <= last_block)
-}
-
-fn append_page(sections: &PageSections, body: &mut Vec<u8>) -> Extent {
-    let offset = body.len();
-    sections.iter().for_each(|section| body.extend_from_slice(section));
-    Extent::new(offset as u64, &body[offset..])
 }
 
 #[cfg(test)]

@@ -45,17 +45,12 @@ pub(super) fn plan_flush(
         return Some(FlushStep::AttachSegment(segment));
     }
     let threshold_bytes = compute_flush_threshold_bytes(files);
-    let mut full_end = None;
-    if state.unflushed_bytes >= threshold_bytes {
-        let limit = get_last_flushable_block(files, state, watermark);
-        let mut total_bytes = 0;
-        full_end = view.get_memory_blocks_through(limit).iter().find_map(|block| {
-            total_bytes += block.get_memory_bytes();
-            (total_bytes >= threshold_bytes).then(|| block.get_block())
-        });
-    }
-    let requested = view.get_memory_blocks_through(watermark.min(state.requested_flush_block));
-    let requested_end = requested.last().map(|block| block.get_block());
+    let sizes = &state.memory_sizes;
+    let full_end = (sizes.get_bytes() >= threshold_bytes)
+        .then(|| sizes.find_block_of_size(threshold_bytes))
+        .flatten()
+        .filter(|&block| block <= get_last_flushable_block(files, state, watermark));
+    let requested_end = sizes.find_block_through(watermark.min(state.requested_flush_block));
     let last = full_end.into_iter().chain(requested_end).chain(reachable_gap_end).min()?;
     let range = BlockRange { first, last };
     // An append writes its run first. No other file may hold its blocks then, because that could
@@ -82,10 +77,11 @@ pub(super) fn compute_backlog_bytes_through(
     state: &HistoryState,
     last_block: BlockNumber,
 ) -> usize {
-    let flushable_count = state.view.get_memory_blocks_through(last_block).len();
-    let recent_blocks = &state.view.memory_blocks[flushable_count..];
-    let recent_bytes: usize = recent_blocks.iter().map(|block| block.get_memory_bytes()).sum();
-    (state.unflushed_bytes - recent_bytes).saturating_sub(compute_flush_threshold_bytes(files))
+    let (sizes, threshold_bytes) = (&state.memory_sizes, compute_flush_threshold_bytes(files));
+    if sizes.get_bytes() <= threshold_bytes {
+        return 0;
+    }
+    sizes.get_bytes_through(last_block).saturating_sub(threshold_bytes)
 }
 
 fn get_last_flushable_block(

@@ -29,6 +29,7 @@ mod index_rebuild;
 mod key;
 mod lookup;
 mod maintenance;
+mod memory_sizes;
 mod migration;
 mod own_files;
 mod page;

@@ -12,21 +12,18 @@
 //! as the block needs. So one operation can be found and read without decoding the others.
 
 mod annotations;
+mod encoder;
 
-use std::borrow::Cow;
-
-use mergeledger_protocol::body::{decode_body, decode_body_into, encode_body, skip_body};
-use mergeledger_protocol::{DecodeError, decode_prefix, encode};
+use mergeledger_protocol::body::{decode_body, decode_body_into, skip_body};
+use mergeledger_protocol::{DecodeError, decode_prefix};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Body, DecidedBlock, Leg};
-use mergeledger_types::{
-    OperationRow, OperationTable, PaymentId, RecordView, Refusal, StoredOperation,
-};
+use mergeledger_types::{OperationRow, PaymentId, RecordView, Refusal, StoredOperation};
 use serde::{Deserialize, Serialize};
 
-use self::annotations::{Annotations, AnnotationsBuilder};
-use super::key::IdHash;
+use self::annotations::Annotations;
+pub(super) use self::encoder::PageEncoder;
 
-/// The mean number of operations in a page is at most this. It determines the export order.
+/// The mean number of operations in a page is at most this.
 pub(super) const PAGE_OPERATION_COUNT: usize = 128;
 
 /// Exceeds every row count. No page of disk format 2 has it.
@@ -114,153 +111,6 @@ fn load_partial_word(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
-/// With its share of the body's header, rounded up.
-const TYPICAL_LEG_BYTES: usize = 24;
-
-/// The concatenation of a page's sections is the page.
-pub(super) type PageSections = [Vec<u8>; 4];
-/// The offset of each body of a page from its first body. It is not stored.
-pub(super) type BodyOffsets = Vec<u32>;
-
-/// Fills all pages in one scan, because reading the rows in page order would miss the cache for
-/// each. `hashes` are those of the rows of `decided`.
-pub(super) fn encode_pages(
-    decided: &DecidedBlock,
-    format: &RowFormat,
-    hashes: &[IdHash],
-) -> (Vec<PageSections>, Vec<BodyOffsets>) {
-    let (operations, rows) = (&decided.operations, decided.operations.get_rows());
-    assert_eq!(hashes.len(), rows.len(), "hash count of block {}", decided.block);
-    let encoder = RowEncoder {
-        minimums: format.minimums,
-        offsets: std::array::from_fn(|index| format.get_field_offset(index) as u8),
-    };
-    let page_count = rows.len().div_ceil(PAGE_OPERATION_COUNT);
-    let mut pages = Vec::from_iter((0..page_count).map(|_| PageBuilder::new(format, operations)));
-    let mut start = 0;
-    for &(index, refusal) in &decided.refusals {
-        let (index, range) = (index as usize, start..index as usize + 1);
-        encoder.distribute_rows(operations, &rows[range.clone()], &hashes[range], &mut pages);
-        let section = pages[hashes[index].select_bucket(page_count)].select_section(&rows[index]);
-        section.refusals.push((section.row_count - 1, refusal));
-        start = index + 1;
-    }
-    encoder.distribute_rows(operations, &rows[start..], &hashes[start..], &mut pages);
-    if operations.may_have_actors() || !decided.actual_legs.is_empty() {
-        distribute_annotations(decided, hashes, &mut pages);
-    }
-    pages.into_iter().map(|page| page.into_sections(format)).unzip()
-}
-
-fn distribute_annotations(decided: &DecidedBlock, hashes: &[IdHash], pages: &mut [PageBuilder]) {
-    let rows = decided.operations.get_rows().iter().zip(hashes);
-    for ((row, hash), record) in rows.zip(decided.iter_records()) {
-        let section = pages[hash.select_bucket(pages.len())].select_section(row);
-        section.annotations.push_row(record.actor, record.actual_legs);
-    }
-}
-
-/// A word at any `u8` offset is within this length, so a row takes one bounds check.
-const ROW_WINDOW_BYTES: usize = u8::MAX as usize + WORD_BYTES;
-
-struct RowEncoder {
-    minimums: [u64; FIELD_COUNT],
-    /// Of each field, and of the row's end.
-    offsets: [u8; FIELD_COUNT + 1],
-}
-
-impl RowEncoder {
-    #[inline(never)]
-    fn distribute_rows(
-        &self,
-        operations: &OperationTable,
-        rows: &[OperationRow],
-        hashes: &[IdHash],
-        pages: &mut [PageBuilder],
-    ) {
-        for (row, hash) in rows.iter().zip(hashes) {
-            let page = &mut pages[hash.select_bucket(pages.len())];
-            if let Some(leg) = row.get_plain_leg() {
-                self.push_row(split_transfer(row.id, leg), &mut page.plain);
-            } else {
-                self.push_row(split_id(row.id), &mut page.extended);
-                page.body_offsets.push(page.bodies.len() as u32);
-                encode_body(operations.get_body(row), &mut page.bodies);
-            }
-        }
-    }
-
-    /// Appends a row that has the first `N` fields.
-    #[inline(always)]
-    fn push_row<const N: usize>(&self, fields: [u64; N], section: &mut RowSection) {
-        let start = section.row_count as usize * usize::from(self.offsets[N]);
-        section.row_count += 1;
-        if section.bytes.len() < start + ROW_WINDOW_BYTES {
-            std::hint::cold_path();
-            section.bytes.resize(2 * start + ROW_WINDOW_BYTES, 0);
-        }
-        let row = &mut section.bytes[start..start + ROW_WINDOW_BYTES];
-        for (index, &value) in fields.iter().enumerate() {
-            let word = (value - self.minimums[index]).to_le_bytes();
-            row[usize::from(self.offsets[index])..][..WORD_BYTES].copy_from_slice(&word);
-        }
-    }
-}
-
-struct RowSection {
-    /// Extends past the rows.
-    bytes: Vec<u8>,
-    row_count: u32,
-    refusals: Vec<(u32, Refusal)>,
-    annotations: AnnotationsBuilder,
-}
-
-struct PageBuilder {
-    plain: RowSection,
-    extended: RowSection,
-    bodies: Vec<u8>,
-    body_offsets: BodyOffsets,
-}
-
-impl PageBuilder {
-    fn new(format: &RowFormat, operations: &OperationTable) -> Self {
-        let row_count = operations.len().min(PAGE_OPERATION_COUNT * 5 / 4);
-        let extended_count = if operations.may_have_extended_bodies() { row_count } else { 0 };
-        let leg_count = extended_count * operations.get_max_leg_count() / operations.len();
-        let create_section = |byte_count| RowSection {
-            bytes: vec![0; byte_count + ROW_WINDOW_BYTES],
-            row_count: 0,
-            refusals: Vec::new(),
-            annotations: AnnotationsBuilder::default(),
-        };
-        Self {
-            plain: create_section(row_count * format.get_row_bytes()),
-            extended: create_section(extended_count * format.get_field_offset(ID_FIELD_COUNT)),
-            bodies: Vec::with_capacity(leg_count * TYPICAL_LEG_BYTES),
-            body_offsets: Vec::with_capacity(extended_count),
-        }
-    }
-
-    fn select_section(&mut self, row: &OperationRow) -> &mut RowSection {
-        if row.get_plain_leg().is_some() { &mut self.plain } else { &mut self.extended }
-    }
-
-    fn into_sections(self, format: &RowFormat) -> (PageSections, BodyOffsets) {
-        let Self { mut plain, mut extended, bodies, body_offsets } = self;
-        plain.bytes.truncate(plain.row_count as usize * format.get_row_bytes());
-        let id_bytes = format.get_field_offset(ID_FIELD_COUNT);
-        extended.bytes.truncate(extended.row_count as usize * id_bytes);
-        let shift_index = |(index, refusal)| (plain.row_count + index, refusal);
-        plain.refusals.extend(extended.refusals.into_iter().map(shift_index));
-        let annotations = plain.annotations.concatenate(extended.annotations).encode();
-        let flag = if annotations.is_some() { ANNOTATIONS_FLAG } else { 0 };
-        let mut header =
-            encode(&(u64::from(plain.row_count) | flag, extended.row_count, plain.refusals));
-        header.extend(annotations.unwrap_or_default());
-        ([header, plain.bytes, extended.bytes, bodies], body_offsets)
-    }
-}
-
 /// A view of an encoded page.
 pub(super) struct Page<'a> {
     format: RowFormat,
@@ -272,9 +122,9 @@ pub(super) struct Page<'a> {
     plain_rows: &'a [u8],
     extended_rows: &'a [u8],
     bodies: &'a [u8],
-    /// The encoder's, or as far as lookups have skipped bodies. Without this, a replay of a whole
-    /// page would decode a quadratic number of bodies.
-    body_offsets: Cow<'a, [u32]>,
+    /// The index of the body that was found last, and the bytes from it on. Without this, a replay of
+    /// a whole page would skip a quadratic number of bodies.
+    body_cursor: (usize, &'a [u8]),
 }
 
 impl<'a> Page<'a> {
@@ -306,14 +156,8 @@ impl<'a> Page<'a> {
             plain_rows: bytes,
             extended_rows,
             bodies,
-            body_offsets: Cow::Borrowed(&[0]),
+            body_cursor: (0, bodies),
         })
-    }
-
-    /// `body_offsets` must be those that [`encode_pages`] returned for this page.
-    pub fn with_body_offsets(self, body_offsets: &'a [u32]) -> Self {
-        assert_eq!(body_offsets.len(), self.extended_count, "body offset count");
-        Self { body_offsets: Cow::Borrowed(body_offsets), ..self }
     }
 
     /// Returns the record at `index`, which must have `id`.
@@ -352,16 +196,11 @@ impl<'a> Page<'a> {
     }
 
     fn find_body(&mut self, index: usize) -> Result<&'a [u8], DecodeError> {
-        if index >= self.body_offsets.len() {
-            let offsets = self.body_offsets.to_mut();
-            let mut bodies = &self.bodies[offsets[offsets.len() - 1] as usize..];
-            offsets.reserve(index + 1 - offsets.len());
-            while offsets.len() <= index {
-                skip_body(&mut bodies)?;
-                offsets.push((self.bodies.len() - bodies.len()) as u32);
-            }
-        }
-        Ok(&self.bodies[self.body_offsets[index] as usize..])
+        let (start_index, mut bodies) =
+            if self.body_cursor.0 <= index { self.body_cursor } else { (0, self.bodies) };
+        (start_index..index).try_for_each(|_| skip_body(&mut bodies))?;
+        self.body_cursor = (index, bodies);
+        Ok(bodies)
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> {
@@ -412,6 +251,7 @@ impl<'a> Page<'a> {
 
 #[cfg(test)]
 mod tests {
+    use mergeledger_protocol::encode;
     use proptest::prelude::*;
 
     use super::*;

@@ -228,9 +228,9 @@ impl ShardStore {
 
     /// Returns the size of the segments, the index and the unflushed blocks.
     pub fn get_history_bytes(&self) -> u64 {
-        let HistoryState { view, unflushed_bytes, .. } = &*self.0.state.lock();
+        let HistoryState { view, memory_sizes, .. } = &*self.0.state.lock();
         let index_bytes: u64 = view.runs.iter().map(|run| run.file_bytes).sum();
-        view.segments.get_file_bytes() + index_bytes + *unflushed_bytes as u64
+        view.segments.get_file_bytes() + index_bytes + memory_sizes.get_bytes() as u64
     }
 
     /// Returns the memory of the blocks that a flush could write, less the size that starts a flush.

@@ -14,6 +14,7 @@ use super::comparison::BlockFingerprint;
 use super::dense_range::RecentRanges;
 use super::files::BlockRange;
 use super::index::Run;
+use super::memory_sizes::MemorySizes;
 use super::segment::Segment;
 use super::segment_list::SegmentList;
 use super::window_index::WindowIndex;
@@ -58,8 +59,8 @@ pub(super) struct UnusableCheckpoint {
 #[derive(Default)]
 pub(super) struct HistoryState {
     pub view: View,
-    /// The memory of `view.memory_blocks`.
-    pub unflushed_bytes: usize,
+    /// Of `view.memory_blocks`.
+    pub memory_sizes: MemorySizes,
     pub recent_ranges: RecentRanges,
     /// Segments after a lost one, newest first. Each is attached when history reaches it.
     pub detached_segments: Vec<Segment>,
@@ -89,7 +90,7 @@ impl HistoryState {
     ) {
         for block in blocks {
             if block.get_block() > self.view.last_block {
-                self.unflushed_bytes += block.get_memory_bytes();
+                self.memory_sizes.push_block(block.get_block(), block.get_memory_bytes());
                 self.recent_ranges.record_range(block.encoded.header.dense_range);
                 Arc::make_mut(&mut self.view.memory_blocks).push(Arc::new(block));
             }
@@ -102,9 +103,8 @@ impl HistoryState {
     pub fn attach_segment(&mut self, segment: Segment, run: Option<Run>) {
         let view = &mut self.view;
         let flushed_count = view.get_memory_blocks_through(segment.blocks.last).len();
-        for block in Arc::make_mut(&mut view.memory_blocks).drain(..flushed_count) {
-            self.unflushed_bytes -= block.get_memory_bytes();
-        }
+        Arc::make_mut(&mut view.memory_blocks).drain(..flushed_count);
+        self.memory_sizes.remove_blocks_through(segment.blocks.last);
         let segments = Arc::make_mut(&mut view.segments);
         match segment.blocks.first <= segments.get_last_block() {
             true => segments.replace_segment(segment),

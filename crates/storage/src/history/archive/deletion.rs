@@ -42,7 +42,9 @@ impl ShardStore {
     pub fn get_block_bytes(&self) -> u64 {
         let state = self.lock_state();
         let retained_bytes: u64 = state.retained_segments.iter().map(|it| it.file_bytes).sum();
-        state.view.segments.get_file_bytes() + retained_bytes + state.unflushed_bytes as u64
+        state.view.segments.get_file_bytes()
+            + retained_bytes
+            + state.memory_sizes.get_bytes() as u64
     }
 
     /// Returns the end of the oldest segment, if that is at most `max_block`. Without a segment, it

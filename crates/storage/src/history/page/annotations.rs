@@ -3,50 +3,31 @@
 //! | Part | Encoding |
 //! | --- | --- |
 //! | each row's actor | a packed column |
-//! | the length of the next part | a varint |
-//! | the index and the actual legs of each row that has them, ascending | postcard |
+//! | the length of the next part | four bytes |
+//! | the index and the actual legs of each row that has them, ascending | a varint and a leg list each |
 
 use std::cmp::Ordering;
 
+use mergeledger_protocol::DecodeError;
+use mergeledger_protocol::body::{decode_leg_list, encode_leg_list, skip_leg_list};
 use mergeledger_protocol::packed::{PackedColumn, encode_packed};
-use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
+use mergeledger_protocol::varint::{decode_varint, push_varint};
 use mergeledger_types::{ActorId, DecidedBlock, Leg, Legs};
 
-#[derive(Default)]
-pub(super) struct AnnotationsBuilder {
-    actors: Vec<ActorId>,
-    actual_legs: Vec<(u32, Legs)>,
-}
-
-impl AnnotationsBuilder {
-    #[inline]
-    pub fn push_row(&mut self, actor: ActorId, actual_legs: Option<&[Leg]>) {
-        if let Some(legs) = actual_legs {
-            self.actual_legs.push((self.actors.len() as u32, legs.into()));
-        }
-        self.actors.push(actor);
+pub(super) fn encode_annotations<'a>(
+    actors: impl ExactSizeIterator<Item = ActorId> + Clone,
+    actual_legs: impl Iterator<Item = (u32, &'a [Leg])>,
+    output: &mut Vec<u8>,
+) {
+    encode_packed(actors.map(|actor| actor.0.into()), output);
+    output.extend_from_slice(&[0; size_of::<u32>()]);
+    let start = output.len();
+    for (index, legs) in actual_legs {
+        push_varint(index.into(), output);
+        encode_leg_list(legs, output);
     }
-
-    pub fn concatenate(mut self, later: Self) -> Self {
-        let row_count = self.actors.len() as u32;
-        let shift_index = |(index, legs)| (row_count + index, legs);
-        self.actual_legs.extend(later.actual_legs.into_iter().map(shift_index));
-        self.actors.extend(later.actors);
-        self
-    }
-
-    /// Returns `None` if no row has an actor or actual legs.
-    pub fn encode(&self) -> Option<Vec<u8>> {
-        if self.actual_legs.is_empty() && self.actors.iter().all(|&actor| actor == ActorId::NONE) {
-            return None;
-        }
-        let (mut output, mut actual_legs) = (Vec::new(), Vec::new());
-        encode_packed(self.actors.iter().map(|actor| actor.0.into()), &mut output);
-        self.actual_legs.iter().for_each(|entry| encode_into(entry, &mut actual_legs));
-        encode_into(&actual_legs.len(), &mut output);
-        output.extend(actual_legs);
-        Some(output)
-    }
+    let length = u32::try_from(output.len() - start).expect("a page is below 4 GiB");
+    output[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
 }
 
 /// A view of the encoded section. The default is that of a page without one.
@@ -60,8 +41,11 @@ impl<'a> Annotations<'a> {
     /// Advances `input` past the section.
     pub fn parse(input: &mut &'a [u8], row_count: usize) -> Result<Self, DecodeError> {
         let actors = PackedColumn::decode(input, row_count)?;
-        let length: usize = decode_prefix(input)?;
-        Ok(Self { actors, actual_legs: input.split_off(..length).ok_or(DecodeError::Truncated)? })
+        let (&length, bytes) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+        let actual_legs;
+        (actual_legs, *input) = (bytes.split_at_checked(u32::from_le_bytes(length) as usize))
+            .ok_or(DecodeError::Truncated)?;
+        Ok(Self { actors, actual_legs })
     }
 
     pub fn get_actor(&self, index: usize) -> ActorId {
@@ -71,9 +55,9 @@ impl<'a> Annotations<'a> {
     pub fn find_actual_legs(&self, index: usize) -> Result<Option<Legs>, DecodeError> {
         let mut input = self.actual_legs;
         while !input.is_empty() {
-            match (decode_prefix::<u32>(&mut input)? as usize).cmp(&index) {
-                Ordering::Less => skip_legs(&mut input)?,
-                Ordering::Equal => return decode_prefix(&mut input).map(Some),
+            match (decode_varint(&mut input)? as usize).cmp(&index) {
+                Ordering::Less => skip_leg_list(&mut input)?,
+                Ordering::Equal => return decode_leg_list(&mut input).map(Some),
                 Ordering::Greater => break,
             }
         }
@@ -90,20 +74,9 @@ impl<'a> Annotations<'a> {
         block.operations.set_actors(first_index as usize, actors);
         let mut input = self.actual_legs;
         while !input.is_empty() {
-            let (index, legs): (u32, Legs) = decode_prefix(&mut input)?;
+            let (index, legs) = (decode_varint(&mut input)? as u32, decode_leg_list(&mut input)?);
             block.actual_legs.push((first_index.saturating_add(index), legs));
         }
         Ok(())
     }
-}
-
-/// Advances `input` past one postcard [`Legs`], which is a count and then four varints per leg.
-fn skip_legs(input: &mut &[u8]) -> Result<(), DecodeError> {
-    const VARINTS_PER_LEG: usize = 4;
-    let mut varint_count = decode_prefix::<usize>(input)?.saturating_mul(VARINTS_PER_LEG);
-    while varint_count > 0 {
-        let &byte = input.split_off_first().ok_or(DecodeError::Truncated)?;
-        varint_count -= usize::from(byte < 0x80);
-    }
-    Ok(())
 }
