@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p mergeledger-executor --example execution_benchmark -- --workload peak`
 
+mod national;
 mod worker;
 mod workload;
 
@@ -52,6 +53,9 @@ struct Arguments {
     /// Gives every wallet a daily debit count and a ceiling.
     #[arg(long)]
     wallet_limits: bool,
+    /// The blocks before the measured ones. `national` has all its settlements after 50.
+    #[arg(long, default_value_t = 0)]
+    warmup_blocks: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -131,11 +135,12 @@ fn run_worker(
             };
             (0..arguments.accounts).step_by(block_size as usize).map(execute_setup_block).collect()
         });
-    let payments = (0..arguments.blocks)
+    let mut payments: Vec<_> = (0..arguments.warmup_blocks + arguments.blocks)
         .map(|_| {
             worker.execute_block(|shard, block| workload.generate_block(shard.0, block, &mut rng))
         })
         .collect();
+    payments.drain(..arguments.warmup_blocks);
     let drain =
         (0..MAX_AGE).map(|_| worker.execute_block(|_, _| OperationTable::default())).collect();
     (Samples { creations, mints, payments, drain }, worker.ledgers)

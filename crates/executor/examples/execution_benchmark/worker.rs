@@ -11,7 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::workload::{ASSET, get_submission_block};
 
-pub const PHASE_COUNT: usize = MAX_PAYMENT_STEP_COUNT as usize + 1;
+/// Exceeds the steps of every workload, with their sweeps.
+pub const PHASE_COUNT: usize = 31;
 
 /// The newest outbox of every shard.
 pub struct Exchange {
@@ -74,7 +75,7 @@ impl Worker<'_> {
             let input = BlockInput {
                 block,
                 rules_version: self.rules_version,
-                timestamp_micros: 1_800_000_000_000_000,
+                timestamp_micros: 1_800_000_000_000_000 + block.0 * 200_000,
                 assets: [ASSET].into(),
                 operations,
                 stored: Vec::new(),
@@ -85,7 +86,7 @@ impl Worker<'_> {
             };
             let mut duration = Duration::ZERO;
             outboxes.push(measure_call(&mut duration, || {
-                ledger.begin_block(input, &mergeledger_executor::find_no_parent)
+                ledger.begin_block(input, &crate::national::find_parent_state)
             }));
             sample.record_call(index, 0, duration);
         }
@@ -165,7 +166,10 @@ impl Sample {
         self.contended_count +=
             refusals.iter().filter(|entry| entry.1.reason == RefusalReason::Contended).count();
         for &(id, _) in &finished.resolved {
-            self.wait_counts[(block.0 - get_submission_block(id)) as usize] += 1;
+            // A random ID has no submission block.
+            let wait_count = block.0.wrapping_sub(get_submission_block(id));
+            self.wait_counts[if wait_count > MAX_AGE.into() { 1 } else { wait_count as usize }] +=
+                1;
         }
     }
 }

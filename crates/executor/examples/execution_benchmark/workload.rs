@@ -6,9 +6,9 @@ use rand::{Rng, rngs::StdRng};
 use crate::Arguments;
 
 pub const ASSET: AssetId = AssetId(1);
-const HOT_ACCOUNT_COUNT: u64 = 300;
+pub const HOT_ACCOUNT_COUNT: u64 = 300;
 const MESH_ACCOUNT_COUNT: u64 = 30;
-const FEE_ACCOUNT_NUMBER: u64 = 271;
+pub const FEE_ACCOUNT_NUMBER: u64 = 271;
 const POOL_COUNT: u64 = 20;
 const AMOUNT_OCTAVE_COUNT: u32 = 17;
 const MEAN_AMOUNT: f64 = 1.5 * (1 << AMOUNT_OCTAVE_COUNT) as f64 / AMOUNT_OCTAVE_COUNT as f64;
@@ -32,6 +32,8 @@ pub enum WorkloadName {
     /// Half are holds of wallets. The others capture those of the previous block for a hot account, or
     /// void one in ten.
     Holds,
+    /// Transfers with fees, holds, captures, refunds and sweeps of wallets with daily limits.
+    National,
 }
 
 #[derive(PartialEq, Eq)]
@@ -43,7 +45,7 @@ enum HotRole {
 
 /// Accounts are numbered from 0, and the first are the hot ones, hottest first.
 pub struct Workload {
-    arguments: Arguments,
+    pub arguments: Arguments,
     /// The cumulative Zipf distribution of the hot accounts.
     cumulative_shares: Vec<f64>,
 }
@@ -134,6 +136,12 @@ impl Workload {
                 (limits.periods.debit_count_per_day, limits.ceiling) = (Some(1 << 30), 1 << 50);
             }
         }
+        if self.arguments.workload == WorkloadName::National
+            && number > self.arguments.accounts / 20
+        {
+            limits.periods.debit_cap_per_day = Some(1 << 40);
+            limits.periods.debit_count_per_day = Some(1 << 30);
+        }
         Body::CreateAccount { account: get_account_id(number), asset: ASSET, limits, reference: 0 }
     }
 
@@ -173,6 +181,9 @@ impl Workload {
         operations.reserve_rows(payments * 11 / 10);
         if workload == WorkloadName::Holds {
             return self.generate_holds(shard, block, rng);
+        }
+        if workload == WorkloadName::National {
+            return crate::national::generate_block(self, (shard, block), rng);
         }
         for _ in 0..payments {
             let body = self.generate_transfer(rng);
