@@ -97,7 +97,13 @@ pub fn encode_counter_changes(changes: &[CounterChange], output: &mut Vec<u8>) {
         return;
     }
     encode_indices(changes.iter().map(|change| change.account_index), output);
-    for index in 0..COUNTER_COUNT {
+    let mut merged_differences = [0; COUNTER_COUNT];
+    for change in changes {
+        merged_differences.iter_mut().zip(change.differences).for_each(|(bits, it)| *bits |= it);
+    }
+    for (index, bits) in merged_differences.into_iter().enumerate() {
+        // A column of zeros has the same bytes for every length.
+        let changes = if bits == 0 { &changes[..1] } else { changes };
         let differences = changes.iter().map(|change| change.differences[index].cast_signed());
         encode_column(differences.map(encode_signed), output);
     }

@@ -35,10 +35,10 @@ pub enum DemandKind {
     Refund,
     /// A debit that draws on every limit, but adds to `held` and leaves the balance.
     Hold,
-    /// The debit of held funds. It draws on no limit, and only a debit freeze refuses it. Its amount
-    /// is ignored; see [`crate::release::held_changes`].
+    /// The debit of held funds. It draws on no limit, and only a debit freeze refuses it.
     Capture,
-    /// Like `Capture`, but it only releases held funds, so no freeze refuses it.
+    /// A release of held funds, which nothing refuses. Its amount is ignored; see
+    /// [`crate::release::held_changes`].
     Void,
     /// The part of a `Capture` that the same payment credits to the payer again. It draws on no limit
     /// and is in no gross amount. It only takes that credit out of the usage of the ceiling.
@@ -53,6 +53,12 @@ impl DemandKind {
     #[inline(always)]
     pub fn counts_for_periods(self) -> bool {
         matches!(self, Self::Payment | Self::Hold)
+    }
+
+    /// Returns whether the deltas are in the account's gross amounts.
+    #[inline(always)]
+    pub fn draws_on_limits(self) -> bool {
+        matches!(self, Self::Payment | Self::Refund | Self::Hold)
     }
 
     #[inline(always)]

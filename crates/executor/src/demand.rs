@@ -359,6 +359,8 @@ pub struct ReceivedDemands<'a> {
     /// Each source's encoded suffix, if it has one.
     pub suffixes: Vec<(ShardId, &'a [u8])>,
     pub has_settlement_marker: bool,
+    /// Whether a demand's kind is not `Payment`.
+    pub has_other_kinds: bool,
 }
 
 impl Default for ReceivedDemands<'_> {
@@ -370,6 +372,7 @@ impl Default for ReceivedDemands<'_> {
             wide_amounts: Vec::new(),
             suffixes: Vec::new(),
             has_settlement_marker: false,
+            has_other_kinds: false,
         }
     }
 }
@@ -394,6 +397,7 @@ impl<'a> ReceivedDemands<'a> {
                     continue;
                 }
                 let (kind, rank_count) = (decode_kind(&mut input)?, received.ranks.len());
+                received.has_other_kinds |= kind != DemandKind::Payment;
                 let rank = (received.ranks.get_mut(usize::from(input[0]))).ok_or_else(|| {
                     DecodeError::from_value("rank of a demand group", input[0], 0..rank_count)
                 })?;
@@ -439,7 +443,7 @@ impl<'a> ReceivedDemands<'a> {
     pub fn get_limit_demand(&self, demand: &ReceivedDemand, limit: Limit) -> LimitDemand {
         let DemandAmounts { total, smallest } = demand.amounts;
         match (limit, demand.amounts.get_wide_index()) {
-            _ if demand.kind == DemandKind::Offset => LimitDemand::default(),
+            _ if !demand.kind.draws_on_limits() => LimitDemand::default(),
             (Limit::PeriodCap | Limit::PeriodCount, _) if !demand.kind.counts_for_periods() => {
                 LimitDemand::default()
             }

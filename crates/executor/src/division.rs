@@ -37,20 +37,19 @@ pub fn reserve_demands<'a>(
     let (mut usage_indices, mut settlements) = (Vec::new(), Vec::new());
     let mut targets = Vec::with_capacity(received.get_demand_count());
     owner.reserve_demands(table, received, |demand, target, remaining| {
-        let total = received.get_limit_demand(demand, Limit::Cap).total;
+        let total = received.get_total(demand);
         if total > remaining.into() {
             handle_excess(demand, target, &mut usage_indices, &mut settlements, records);
-            if demand.kind.settles_hold() {
-                // It reserves nothing, and takes no part in a division.
-                targets.push(Target::ACCOUNT_NOT_FOUND);
-                return 0;
-            }
         }
-        targets.push(target);
-        total
+        // A settlement of held funds takes no part in a division.
+        targets.push(if demand.kind.settles_hold() { Target::ACCOUNT_NOT_FOUND } else { target });
+        if demand.kind.draws_on_limits() { total } else { 0 }
     });
     for (target, demand) in settlements {
         let account = owner.get_usage(table, target.get_usage_index()).0;
+        if demand.kind == DemandKind::Capture {
+            owner.checked_usage_indices.push(target.get_usage_index());
+        }
         if let Some(grant) = find_settlement_grant(&account, demand.kind) {
             push_grant(records, &demand, grant);
             owner.count_exceptions(target, 1);
@@ -62,7 +61,7 @@ pub fn reserve_demands<'a>(
     let mut is_selected = vec![false; owner.get_usage_count()];
     usage_indices.retain(|&index| !std::mem::replace(&mut is_selected[index], true));
     owner.prefetch_accounts(table, &usage_indices);
-    owner.divided_usage_indices.append(&mut usage_indices);
+    owner.checked_usage_indices.append(&mut usage_indices);
     let (mut demands, mut targets) = (Vec::new(), &targets[..]);
     for rank in &received.ranks {
         let pairs = targets.iter().copied().zip(rank);
@@ -92,11 +91,14 @@ fn handle_excess(
 
 /// Returns the record for a `Capture` or `Void` demand, if it needs one.
 fn find_settlement_grant(account: &Account, kind: DemandKind) -> Option<Grant> {
-    if kind == DemandKind::Capture && account.limits.debits_frozen {
+    let is_refusable = kind == DemandKind::Capture;
+    #[cfg(feature = "planted-bugs")]
+    let is_refusable = crate::planted_bugs::inject_freeze_rule(is_refusable);
+    if is_refusable && account.limits.debits_frozen {
         return Some(Grant::Refused(RefusalReason::AccountFrozen));
     }
     let starts = account.period_usage.compute_debit_starts(&account.limits.periods);
-    (starts != [None; 2]).then_some(Grant::Settled(starts))
+    (kind == DemandKind::Void && starts != [None; 2]).then_some(Grant::Settled(starts))
 }
 
 /// Returns the renewals in priority order. They are reserved already.
@@ -112,16 +114,17 @@ pub fn target_renewals<'a>(
     received.iter_demands().map(target_renewal).collect()
 }
 
-/// Checks, after a block's last releases, that the requesters stayed within their grants.
+/// Checks, after a block's last releases, that the requesters stayed within their grants and held funds.
 pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(), DecodeError> {
-    owner.prefetch_accounts(table, &owner.divided_usage_indices);
-    let is_valid = owner.divided_usage_indices.iter().all(|&usage_index| {
+    owner.prefetch_accounts(table, &owner.checked_usage_indices);
+    let is_valid = owner.checked_usage_indices.iter().all(|&usage_index| {
         let (account, used_amounts) = owner.get_usage(table, usage_index);
         Side::ALL
             .map(|side| used_amounts.compute_unused_allowances(&account, side))
             .as_flattened()
             .iter()
             .all(|&amount| amount >= 0)
+            && used_amounts.are_settlements_valid(&account)
     });
     is_valid.then_some(()).ok_or(EXCEEDED_ALLOWANCE)
 }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | format | one byte; see [`EffectsFormat`] |
 //! | block, previous digest, [`Decisions`] | postcard |
-//! | [`SettlementEffects`], in the current format | postcard |
+//! | [`SettlementEffects`], in the current format | see there |
 //! | [`CapWindowChange`], if the block has a window | postcard |
 //! | created accounts, with balance 0 | as in a checkpoint |
 //! | new limits, by ascending account index | postcard |
@@ -32,7 +32,8 @@ use crate::hash::mix_words;
 use crate::index_column::{IndexColumn, encode_indices};
 use crate::settlements::SettlementEffects;
 use crate::table::{
-    AccountIndex, AccountTable, FoundAccount, Record, decode_signed, encode_signed,
+    AccountIndex, AccountTable, CACHED_ACCOUNT_COUNT, FoundAccount, Record, decode_signed,
+    encode_signed,
 };
 use crate::worklist::{Disposition, Position};
 
@@ -252,11 +253,13 @@ pub fn encode_effects(
     let mut output = Vec::with_capacity(
         128 + decisions.dispositions.len() * 12
             + (changes.len() + counter_changes.len()) * 8
+            + decisions.settlements.hold_changes.len() * 64
+            + decisions.settlements.parent_states.len() * 96
             + created_accounts.len(),
     );
     encode_into(&(format_byte, link, &decisions), &mut output);
     if decisions.format == EffectsFormat::Current {
-        encode_into(&decisions.settlements, &mut output);
+        decisions.settlements.encode(&mut output);
     }
     if let Some(change) = &mut decisions.cap_window {
         change.added_amounts = capped_amounts;
@@ -309,7 +312,7 @@ impl<'a> ReceivedEffects<'a> {
         let (link, decisions) = decode_prefix(&mut input)?;
         let settlements = match format {
             EffectsFormat::Released => SettlementEffects::default(),
-            EffectsFormat::Current => decode_prefix(&mut input)?,
+            EffectsFormat::Current => SettlementEffects::decode(&mut input)?,
         };
         let has_cap_window = format_byte & CAP_WINDOW_FLAG != 0;
         let cap_window = has_cap_window.then(|| decode_prefix(&mut input)).transpose()?;
@@ -329,8 +332,11 @@ impl<'a> ReceivedEffects<'a> {
         validate_indices(new_limits.iter().map(|entry| entry.0), table)?;
         let capped_amounts = self.decisions.cap_window.iter().flat_map(|it| &it.added_amounts);
         validate_indices(capped_amounts.map(|entry| entry.0), table)?;
-        let checksum = apply_balance_changes(table, &differences.balances)
-            .wrapping_add(table.apply_counter_changes(&differences.counters));
+        let mut checksum = apply_balance_changes(table, &differences.balances);
+        for changes in differences.counters.chunks(CACHED_ACCOUNT_COUNT) {
+            table.prefetch_accounts(changes.iter().map(|change| change.account_index));
+            checksum = checksum.wrapping_add(table.apply_counter_changes(changes));
+        }
         if checksum != differences.checksum {
             differences.revert_changes(table);
             return Err(DecodeError::Malformed(

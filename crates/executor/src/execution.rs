@@ -173,6 +173,7 @@ impl StagedBlock {
             timestamp_micros: self.decisions.timestamp_micros,
             max_open_hold_count: self.max_open_hold_count,
             shard_count,
+            seed: options.seed,
             find_parent_state,
         };
         let positions = std::mem::take(&mut self.planned_positions);

@@ -8,9 +8,7 @@ use mergeledger_types::ShardId;
 use serde::de::DeserializeOwned;
 
 use crate::priority::ShardOrder;
-use crate::table::prefetch_value;
-
-const CACHE_LINE_BYTES: usize = 64;
+use crate::table::prefetch_lines;
 
 /// Refers to the non-empty messages in the buffers in which they arrived, so a pair of shards costs
 /// no copy and no allocation. The order of insertion never affects an output.
@@ -72,36 +70,40 @@ impl Inbox {
         if earlier.spans.is_empty() {
             return;
         }
-        let mut parts = Vec::from_iter([earlier, self].into_iter().flat_map(|inbox| {
-            let spans = inbox.sort_spans(ShardOrder::ASCENDING).into_iter();
-            spans.map(|Span { source, buffer_index, start, length }| {
-                (
-                    source,
-                    &inbox.buffers[buffer_index as usize],
-                    start as usize..(start + length) as usize,
-                )
-            })
-        }));
-        parts.sort_by_key(|part| part.0);
-        let mut joined = Self::default();
-        for parts in parts.chunk_by(|left, right| left.0 == right.0) {
-            let (source, buffer, range) = parts[0].clone();
-            match parts.get(1).cloned() {
-                None => joined.insert_message(source, buffer, range),
-                Some((_, later_buffer, later_range)) => {
-                    let bytes = Bytes::from([&buffer[range], &later_buffer[later_range]].concat());
-                    joined.insert_message(source, &bytes, 0..bytes.len());
+        earlier.prefetch_messages();
+        self.prefetch_messages();
+        let [first_spans, second_spans] =
+            [earlier, self].map(|it| it.sort_spans(ShardOrder::ASCENDING));
+        let (mut first_spans, mut second_spans) = (&first_spans[..], &second_spans[..]);
+        let mut bytes = Vec::with_capacity(earlier.byte_count + self.byte_count);
+        let mut spans = Vec::with_capacity(first_spans.len().max(second_spans.len()));
+        while let Some(source) =
+            first_spans.first().into_iter().chain(second_spans.first()).map(|it| it.source).min()
+        {
+            let start = bytes.len() as u32;
+            for (inbox, spans) in [(earlier, &mut first_spans), (self, &mut second_spans)] {
+                if let Some((span, later_spans)) = spans.split_first()
+                    && span.source == source
+                {
+                    bytes.extend_from_slice(inbox.get_bytes(span));
+                    *spans = later_spans;
                 }
             }
+            let end = u32::try_from(bytes.len()).expect("an inbox is smaller than 4 GiB");
+            spans.push(Span { source, buffer_index: 0, start, length: end - start });
         }
-        *self = joined;
+        let source_limit = self.source_limit.max(earlier.source_limit);
+        *self = Self { byte_count: bytes.len(), buffers: vec![bytes.into()], spans, source_limit };
+    }
+
+    #[inline(always)]
+    fn get_bytes(&self, span: &Span) -> &[u8] {
+        &self.buffers[span.buffer_index as usize][span.start as usize..][..span.length as usize]
     }
 
     /// Returns whether a message starts with `marker`.
     pub(crate) fn has_prefix(&self, marker: u8) -> bool {
-        let get_first_byte =
-            |span: &Span| self.buffers[span.buffer_index as usize][span.start as usize];
-        self.spans.iter().any(|span| get_first_byte(span) == marker)
+        self.spans.iter().any(|span| self.get_bytes(span)[0] == marker)
     }
 
     /// Removes and returns what [`crate::Outbox::attach_prefixes`] has added to the messages.
@@ -130,6 +132,11 @@ impl Inbox {
         self.source_limit
     }
 
+    /// The buffers were filled a while ago, and are read out of order.
+    fn prefetch_messages(&self) {
+        self.spans.iter().for_each(|span| prefetch_lines(self.get_bytes(span)));
+    }
+
     fn sort_spans(&self, order: ShardOrder) -> Vec<Span> {
         order.sort_items(&self.spans, self.source_limit, |span| span.source)
     }
@@ -140,11 +147,7 @@ impl Inbox {
             padded_bytes: &self.buffers[buffer_index as usize][start as usize..],
             length: length as usize,
         };
-        // The buffers were filled a while ago, and are read out of order.
-        for Message { padded_bytes, length, .. } in self.spans.iter().copied().map(get_message) {
-            padded_bytes[..length].chunks(CACHE_LINE_BYTES).for_each(prefetch_value);
-            prefetch_value(&padded_bytes[length - 1]);
-        }
+        self.prefetch_messages();
         self.sort_spans(order).into_iter().map(get_message)
     }
 

@@ -5,7 +5,7 @@
 use mergeledger_types::Account;
 
 use crate::table::Record;
-use crate::usage::{UsageExtension, UsedAmounts};
+use crate::usage::UsageExtension;
 
 /// Returns the change of a balance modulo 2^64, given a block's gross debits and credits. Requires an
 /// account whose only limit is its floor, and that has no held funds before or after.
@@ -27,11 +27,15 @@ pub fn compute_checked_difference(record: &Record, [debits, credits]: [u128; 2])
 /// # Panics
 /// If the block breaks one of its limits, or settles more than it holds.
 #[inline(always)]
-pub fn compute_checked_account(account: &Account, used_amounts: &UsedAmounts) -> Account {
+pub fn compute_checked_account(
+    account: &Account,
+    gross @ [debits, credits]: [u128; 2],
+    extension: &UsageExtension,
+) -> Account {
     let (limits, usage) = (&account.limits, &account.period_usage);
-    let UsedAmounts { gross: gross @ [debits, credits], ref extension } = *used_amounts;
     let UsageExtension { exempt_amounts, placed_amount, held_change, .. } = *extension;
-    let [captured, released] = [held_change.captured, held_change.released].map(i128::from);
+    let [captured, released] =
+        [extension.captured_amount.cast_signed(), held_change.released.into()];
     let balance = i128::from(account.balance) + (credits + placed_amount).cast_signed()
         - debits.cast_signed()
         - captured;
@@ -64,15 +68,15 @@ pub fn compute_checked_account(account: &Account, used_amounts: &UsedAmounts) ->
         *count = add_usage(count_limits[side].map(u64::from), (*count).into(), increase) as u32;
     }
     if !is_valid {
-        report_violation(*account, used_amounts);
+        report_violation(*account, gross, extension);
     }
     let period_usage = usage.with_amounts(amounts).with_counts(counts);
     Account { balance: balance as i64, held: held as u64, period_usage, ..*account }
 }
 
 #[cold]
-fn report_violation(account: Account, used_amounts: &UsedAmounts) -> ! {
-    panic!("{used_amounts:?} break the limits of {account:?}")
+fn report_violation(account: Account, gross: [u128; 2], extension: &UsageExtension) -> ! {
+    panic!("gross amounts {gross:?} and {extension:?} break the limits of {account:?}")
 }
 
 #[cold]
@@ -91,6 +95,11 @@ mod tests {
 
     use super::*;
     use crate::release::held_changes::HeldChange;
+    use crate::usage::UsedAmounts;
+
+    fn compute_checked_account(account: &Account, amounts: &UsedAmounts) -> Account {
+        super::compute_checked_account(account, amounts.gross, &amounts.extension)
+    }
 
     fn create_account(limits: Limits) -> Account {
         Account::new(AccountId(7), AssetId(1), 10, limits)
@@ -173,11 +182,16 @@ mod tests {
     fn held_funds_count_for_the_ceiling_but_not_for_the_floor() {
         let account =
             Account { held: 4, ..create_account(Limits { ceiling: 12, ..Limits::default() }) };
-        let create_case = |gross, placed_amount, captured, released| {
-            let held_change = HeldChange { captured, released, restored: [0; 2] };
+        let create_case = |gross, placed_amount, captured_amount, released| {
+            let held_change = HeldChange { released, restored: [0; 2] };
             UsedAmounts {
                 gross,
-                extension: UsageExtension { placed_amount, held_change, ..Default::default() },
+                extension: UsageExtension {
+                    placed_amount,
+                    captured_amount,
+                    held_change,
+                    ..Default::default()
+                },
             }
         };
         let cases = [

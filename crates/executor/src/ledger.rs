@@ -102,6 +102,12 @@ impl ShardLedger {
         self.state.holds.find_hold(id).map(OpenHold::to_state)
     }
 
+    /// Keeps those of `ids` that are open holds after the newest block if `is_open`, and else the others.
+    pub fn retain_holds(&self, ids: &mut Vec<PaymentId>, is_open: bool) {
+        self.state.holds.prefetch_holds(ids.iter().copied());
+        ids.retain(|&id| self.state.holds.contains_hold(id) == is_open);
+    }
+
     /// Returns a time at or before the earliest expiry of an open hold. It is after the newest
     /// block's time, unless a hold is due. It may differ among replicas.
     pub fn compute_expiry_bound(&mut self) -> Option<u64> {
@@ -114,9 +120,7 @@ impl ShardLedger {
         operations: &'a OperationTable,
     ) -> impl Iterator<Item = &'a Settlement> {
         let tables = [&self.state.queue.operations, operations].into_iter();
-        tables.filter(|table| table.may_have_other_bodies()).flat_map(|table| {
-            table.get_rows().iter().filter_map(|row| table.get_body(row).get_settlement())
-        })
+        tables.flat_map(OperationTable::iter_settlements)
     }
 
     /// Returns the memory of the account table, the open holds and the before-images.

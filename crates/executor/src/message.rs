@@ -208,7 +208,7 @@ pub enum Grant {
     Floor(ShortGrant),
     /// A budget, and one for `PeriodCap` and `PeriodCount` that has a short grant.
     PeriodLimited(Budget, Budget),
-    /// A `Capture` or `Void` demand is granted, and its account has a daily or monthly debit cap.
+    /// A `Void` demand is granted, and its account has a daily or monthly debit cap.
     Settled(DebitStarts),
 }
 

@@ -28,10 +28,6 @@ pub fn validate_decisions(worklist: Worklist, decisions: &Decisions) -> Result<(
         positions.chain([worklist.get_length()]).is_sorted_by(|left, right| left < right)
     };
     let get_body = |position| worklist.get_item(position).get_other_body();
-    let find_state = |position| {
-        let index = settlements.parent_states.binary_search_by_key(&position, |entry| entry.0);
-        index.ok().map(|index| &settlements.parent_states[index].1)
-    };
     let is_applicable = |&(position, disposition): &(Position, Disposition)| match (
         disposition,
         get_body(position),
@@ -42,8 +38,11 @@ pub fn validate_decisions(worklist: Worklist, decisions: &Decisions) -> Result<(
         (Disposition::CommittedAmount(_), Some(Body::Sweep(_))) => true,
         (Disposition::CommittedAmount(amount), Some(Body::Settlement(settlement))) => {
             let plan_legs =
-                |it: &ParentState| it.plan_settlement(settlement, *timestamp_micros).ok();
-            find_state(position).and_then(plan_legs).is_some_and(|legs| legs[0].amount == amount)
+                |it: ParentState| it.plan_settlement(settlement, *timestamp_micros).ok();
+            settlements
+                .find_parent_state(position)
+                .and_then(plan_legs)
+                .is_some_and(|legs| legs[0].amount == amount)
         }
         (Disposition::CommittedAmount(_), _) => false,
         _ => position >= worklist.get_queue_length(),
@@ -52,6 +51,8 @@ pub fn validate_decisions(worklist: Worklist, decisions: &Decisions) -> Result<(
     let is_valid_expiry = |change: &HoldChange| !matches!(change, HoldChange::Expired(hold) if hold.expires_at_micros > *timestamp_micros);
     let is_valid = are_ascending(&mut dispositions.iter().map(|entry| entry.0))
         && are_ascending(&mut settlements.parent_states.iter().map(|entry| entry.0))
+        && are_ascending(&mut settlements.parent_changes.iter().map(|entry| entry.0))
+        && settlements.parent_changes.iter().all(|entry| is_settlement(entry.0))
         && dispositions.iter().all(is_applicable)
         && settlements.parent_states.iter().all(|entry| is_settlement(entry.0))
         && settlements.hold_changes.iter().all(is_valid_expiry);
@@ -67,16 +68,19 @@ pub fn derive_outcomes(
     decisions: &Decisions,
 ) -> BlockOutcomes {
     let (dispositions, queue_length) = (&decisions.dispositions, queue.ages.len() as Position);
-    for (position, state) in decisions.settlements.parent_states.iter().cloned() {
+    let positions = decisions.settlements.parent_changes.iter().map(|entry| entry.0);
+    Worklist { queue: &queue, input: &operations }.prefetch_bodies(positions);
+    decisions.settlements.visit_parent_states(|position, state| {
         match position.checked_sub(queue_length) {
             Some(index) => operations.set_parent_state(index as usize, state),
             None => queue.operations.set_parent_state(position as usize, state),
         }
-    }
+    });
     let next_queue = collect_deferred(Worklist { queue: &queue, input: &operations }, dispositions);
     let first_input_entry = dispositions.partition_point(|entry| entry.0 < queue_length);
 
     let mut decided = DecidedBlock::new(block, decisions.timestamp_micros, operations);
+    decided.actual_legs.reserve(decisions.settlements.hold_changes.len());
     let mut removed_indices = Vec::new();
     for &(position, disposition) in &dispositions[first_input_entry..] {
         let index = (position - queue_length) as usize;
@@ -163,9 +167,10 @@ pub fn collect_results(
     queue: &DeferredQueue,
     dispositions: &[(Position, Disposition)],
 ) -> BlockResults {
-    let exceptions = dispositions.iter().filter_map(|&(position, disposition)| {
-        let index = position.checked_sub(queue.ages.len() as Position)?;
-        Some((index, get_result(block, disposition, dispositions)))
+    let queue_length = queue.ages.len() as Position;
+    let input_entries = &dispositions[dispositions.partition_point(|it| it.0 < queue_length)..];
+    let exceptions = input_entries.iter().map(|&(position, disposition)| {
+        (position - queue_length, get_result(block, disposition, dispositions))
     });
     let resolved = iter_resolved(block, queue, dispositions)
         .map(|(index, outcome)| (queue.operations.get_rows()[index].id, outcome));

@@ -25,9 +25,10 @@ use crate::release::held_changes::HeldChange;
 use crate::sort::{convert_counts_to_offsets, sort_by_radix};
 use crate::staged_limits::StagedLimits;
 use crate::table::{
-    AccountIndex, AccountTable, FoundAccount, MAX_USAGE_COUNT, Record, prefetch_value,
+    AccountIndex, AccountTable, CACHED_ACCOUNT_COUNT, FoundAccount, MAX_USAGE_COUNT, Record,
+    prefetch_lines, prefetch_value,
 };
-use crate::usage::{LargeAmounts, Usage, UsageExtensions, UsedAmounts};
+use crate::usage::{LargeAmounts, Usage, UsageExtension, UsageExtensions, UsedAmounts};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
 const TOO_MANY_USAGES: &str = "a block has 2^25 demands and updates for one shard";
@@ -40,8 +41,9 @@ pub struct Owner {
     large_amounts: LargeAmounts,
     extensions: UsageExtensions,
     hottest_accounts: Vec<HotAccount>,
-    /// The usages whose reservations exceeded an allowance of the snapshot in any pass.
-    pub divided_usage_indices: Vec<usize>,
+    /// The usages whose reservations exceeded an allowance of the snapshot in any pass, and those that
+    /// release held funds.
+    pub checked_usage_indices: Vec<usize>,
     /// The demands that were reserved last, by entry number.
     targets: Vec<Target>,
     offsets: EntryOffsets,
@@ -84,7 +86,7 @@ impl Owner {
             large_amounts: LargeAmounts::default(),
             extensions: UsageExtensions::default(),
             hottest_accounts: Vec::new(),
-            divided_usage_indices: Vec::new(),
+            checked_usage_indices: Vec::new(),
             targets: Vec::new(),
             offsets: EntryOffsets::default(),
         }
@@ -166,7 +168,7 @@ impl Owner {
 
     /// Starts a pass. In priority order, adds to each demand's usage the amount that `reserve`
     /// returns. `reserve` also gets the side's allowance in the snapshot less its usage, or 0.
-    /// That is also 0 if the demand exceeds a count limit, or settles holds.
+    /// For other kinds than `Payment` and for count limits, see [`extend_usage`].
     #[inline(always)]
     pub fn reserve_demands(
         &mut self,
@@ -182,6 +184,10 @@ impl Owner {
         let mut usage_count = self.usages.len() as u32;
         self.usages.resize(self.usages.len() + demand_count, Usage::default());
         assert!(self.usages.len() < MAX_USAGE_COUNT, "{TOO_MANY_USAGES}");
+
+        if table.may_have_periods() || received.has_other_kinds {
+            self.extensions.reserve_extensions(self.usages.len());
+        }
 
         let Self { staged_limits, large_amounts, extensions, .. } = self;
         let (usages, targets) = (&mut self.usages[..], &mut self.targets[..]);
@@ -260,8 +266,7 @@ impl Owner {
 
     /// Overlaps the cache misses of later calls of [`Self::get_usage`].
     pub fn prefetch_accounts(&self, table: &AccountTable, usage_indices: &[usize]) {
-        let usages = usage_indices.iter().map(|&index| &self.usages[index]);
-        usages.for_each(|usage| table.prefetch_record(usage.account_index));
+        table.prefetch_accounts(usage_indices.iter().map(|&it| self.usages[it].account_index));
     }
 
     /// Counts records about `target` in the statistics.
@@ -278,11 +283,11 @@ impl Owner {
         for &(entry_number, Release { amount, count }) in releases {
             let target = self.targets[entry_number];
             if let Some(usage) = self.usages.get_mut(target.get_usage_index())
-                && !target.get_kind().settles_hold()
+                && target.get_kind() != DemandKind::Void
             {
                 let side = target.get_side();
                 let used_amount = usage.get_amount(side, &self.large_amounts);
-                let gross_amount = if target.get_kind() == DemandKind::Offset { 0 } else { amount };
+                let gross_amount = if target.get_kind().draws_on_limits() { amount } else { 0 };
                 let used_amount = (used_amount.checked_sub(gross_amount)).ok_or_else(|| {
                     DecodeError::from_value("released amount", amount, 0..=used_amount)
                 })?;
@@ -300,27 +305,19 @@ impl Owner {
         Ok(())
     }
 
-    /// Records settlements of the holds of the account of `target`.
+    /// Records releases of the held funds of the account of `target`.
     pub fn add_held_change(
         &mut self,
-        table: &AccountTable,
         target: Target,
         change: HeldChange,
     ) -> Result<(), DecodeError> {
         let usage_index = target.get_usage_index();
-        if usage_index >= self.usages.len() || !target.get_kind().settles_hold() {
-            return Err(DecodeError::Malformed("a held change names no capture or void"));
+        if usage_index >= self.usages.len() || target.get_kind() != DemandKind::Void {
+            return Err(DecodeError::Malformed("a held change names no void"));
         }
-        let (account, UsedAmounts { extension, .. }) = self.get_usage(table, usage_index);
-        let is_valid = |sum: &HeldChange| {
-            sum.get_settled_amount() <= account.held.into()
-                && sum.restored.iter().all(|&amount| amount <= sum.released)
-                && (sum.captured == 0 || !account.limits.debits_frozen)
-        };
-        self.extensions.get_or_insert_extension(usage_index).held_change =
-            (extension.held_change.add_change(change).filter(is_valid)).ok_or_else(|| {
-                DecodeError::InvalidValue(format!("{change:?} is invalid for {account:?}").into())
-            })?;
+        let sum = &mut self.extensions.get_or_insert_extension(usage_index).held_change;
+        *sum = sum.add_change(change).ok_or(DecodeError::Malformed("held changes overflow"))?;
+        self.checked_usage_indices.push(usage_index);
         self.count_exceptions(target, 1);
         Ok(())
     }
@@ -388,51 +385,60 @@ impl Owner {
     ) -> (AccountChanges, BlockStatistics) {
         self.add_usages_of_updated_accounts(table);
         let Self { usages, large_amounts, extensions, staged_limits, hottest_accounts, .. } = self;
-        let (mut created_accounts, mut balance_checksum) = (Vec::new(), 0u64);
+        let (mut created_accounts, mut checksum) = (Vec::new(), 0u64);
         table
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
+        // In this order, the changes are sorted, and the table is read from front to back.
+        let mut order = Vec::from_iter(usages.iter().map(|usage| usage.account_index).zip(0u32..));
+        sort_by_radix(&mut order, table.get_account_count(), |entry| entry.0);
         let mut changes = vec![BalanceChange::default(); usages.len()];
-        let (output, has_staged_limits) = (&mut changes[..], !staged_limits.is_empty());
-        let (mut change_count, mut max_entry_count, mut counter_changes) =
-            (0, 0, Vec::with_capacity(if table.may_have_periods() { usages.len() } else { 0 }));
-        let (mut usage_index, mut capped_amounts) = (0, Vec::new());
-        let collect_change = |usage: &Usage, account: FoundAccount| {
-            let (amounts, extension) =
-                (usage.get_amounts(&large_amounts), extensions.find_extension(usage_index));
-            usage_index += 1;
-            let difference = if account.record.has_extended_limits()
-                || extension.is_some()
-                || has_staged_limits && staged_limits.may_have_update(account.index)
-            {
-                let used_amounts = UsedAmounts {
-                    gross: amounts,
-                    extension: extension.copied().unwrap_or_default(),
-                };
-                compute_extended_difference(
-                    &account,
-                    &staged_limits,
-                    &used_amounts,
-                    &mut counter_changes,
-                    &mut capped_amounts,
-                )
-            } else {
-                compute_checked_difference(account.record, amounts)
-            };
-            account.record.clear_usage_index();
-            max_entry_count = max_entry_count.max(usage.entry_count);
-            if difference != 0 {
-                apply_difference(account.record, difference, &mut balance_checksum);
-                output[change_count] = BalanceChange { account_index: account.index, difference };
-                change_count += 1;
+        let has_staged_limits = !staged_limits.is_empty();
+        let (mut change_count, mut max_entry_count, mut capped_amounts) = (0, 0, Vec::new());
+        let mut counter_changes = Vec::with_capacity(extensions.get_capacity());
+        for order in order.chunks(CACHED_ACCOUNT_COUNT) {
+            let (first_change, first_counter_change) = (change_count, counter_changes.len());
+            for &(_, usage_index) in order {
+                prefetch_value(&usages[usage_index as usize]);
+                extensions
+                    .find_extension(usage_index as usize)
+                    .into_iter()
+                    .for_each(prefetch_lines);
             }
-        };
-        table.visit_records(&usages, |usage| usage.account_index, collect_change);
+            let collect_change = |&(_, usage_index): &(_, u32), account: FoundAccount| {
+                let usage = &usages[usage_index as usize];
+                let amounts = usage.get_amounts(&large_amounts);
+                let extension = extensions.find_extension(usage_index as usize);
+                let difference = if account.record.has_extended_limits()
+                    || extension.is_some()
+                    || has_staged_limits && staged_limits.may_have_update(account.index)
+                {
+                    compute_extended_difference(
+                        &account,
+                        &staged_limits,
+                        (amounts, extension.unwrap_or(&UsageExtension::EMPTY)),
+                        &mut counter_changes,
+                        &mut capped_amounts,
+                    )
+                } else {
+                    compute_checked_difference(account.record, amounts)
+                };
+                account.record.clear_usage_index();
+                max_entry_count = max_entry_count.max(usage.entry_count);
+                if difference != 0 {
+                    apply_difference(account.record, difference, &mut checksum);
+                    changes[change_count] =
+                        BalanceChange { account_index: account.index, difference };
+                    change_count += 1;
+                }
+            };
+            table.visit_records(order, |entry| entry.0, collect_change);
+            for change in &changes[first_change..change_count] {
+                table.update_checksum(change.account_index, change.difference);
+            }
+            let new_changes = &counter_changes[first_counter_change..];
+            checksum = checksum.wrapping_add(table.apply_counter_changes(new_changes));
+        }
         changes.truncate(change_count);
-        sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
-        changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
-        sort_by_radix(&mut counter_changes, table.get_account_count(), |it| it.account_index);
-        let checksum = balance_checksum.wrapping_add(table.apply_counter_changes(&counter_changes));
-        capped_amounts.sort_unstable();
         let new_limits = staged_limits.into_updates();
         (
             AccountChanges {
@@ -470,7 +476,8 @@ impl Owner {
 }
 
 /// Adds all of `demand` to the extension of its usage, if it needs one. Returns the gross allowance
-/// of its side in the snapshot, or 0 if the demand exceeds a count limit or settles holds.
+/// of its side in the snapshot, or 0 if the demand exceeds a count limit. A `Capture` has no bound, unless
+/// it exceeds the held funds or a freeze may refuse it.
 #[inline(never)]
 fn extend_usage(
     found: &FoundAccount,
@@ -479,8 +486,15 @@ fn extend_usage(
     received: &ReceivedDemands,
     demand @ &ReceivedDemand { side, kind, count, .. }: &ReceivedDemand,
 ) -> u64 {
-    if kind.settles_hold() {
+    if kind == DemandKind::Void {
         return 0;
+    } else if kind == DemandKind::Capture {
+        let captured_amount = &mut extensions.get_or_insert_extension(usage_index).captured_amount;
+        *captured_amount += received.get_total(demand);
+        let is_valid = *captured_amount <= found.get_held().into()
+            && !found.record.are_debits_frozen()
+            && !staged_limits.may_have_update(found.index);
+        return if is_valid { u64::MAX } else { 0 };
     }
     let (allowance, max_count) = staged_limits.visit_account(
         found,
@@ -509,7 +523,7 @@ fn extend_usage(
 fn compute_extended_difference(
     found: &FoundAccount,
     staged_limits: &StagedLimits,
-    used_amounts: &UsedAmounts,
+    (gross, extension): ([u128; 2], &UsageExtension),
     counter_changes: &mut Vec<CounterChange>,
     capped_amounts: &mut Vec<(AccountIndex, [u64; 2])>,
 ) -> i64 {
@@ -517,14 +531,14 @@ fn compute_extended_difference(
         found,
         #[inline(always)]
         |period_usage, account| {
-            let new_account = compute_checked_account(&account, used_amounts);
+            let new_account = compute_checked_account(&account, gross, extension);
             let (old, new) =
                 (Counters { held: account.held, period_usage }, Counters::from(&new_account));
             if new != old {
                 counter_changes.push(CounterChange::new(found.index, &old, &new));
             }
             if staged_limits.cap_window.is_some()
-                && let Some(amounts) = select_capped_amounts(&account.limits, used_amounts.gross)
+                && let Some(amounts) = select_capped_amounts(&account.limits, gross)
             {
                 capped_amounts.push((found.index, amounts));
             }

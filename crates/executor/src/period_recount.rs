@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use mergeledger_types::{AccountId, BlockNumber, PeriodLimits, PeriodUsage, RecordView};
 
 use crate::counter_changes::{CounterChange, Counters};
-use crate::release::held_changes::{HeldChange, HoldSettlement};
+use crate::release::held_changes::{HeldChange, HoldRelease};
 use crate::table::{AccountIndex, AccountTable};
 
 #[derive(Clone, Copy)]
@@ -50,22 +50,16 @@ pub struct UsageEntry {
     pub account: AccountId,
     /// By side. The operation counts once on each side that has an amount.
     amounts: [u64; 2],
-    settlement: Option<HoldSettlement>,
+    settlement: Option<HoldRelease>,
 }
 
 /// Replaces `entries` with those of the committed `record`, one per account.
 pub fn collect_usage_entries(record: RecordView, entries: &mut Vec<UsageEntry>) {
     entries.clear();
     if let Some(change) = record.get_held_change() {
-        let mergeledger_types::HeldChange {
-            account,
-            placed,
-            captured,
-            released,
-            placed_at_micros,
-            ..
-        } = change;
-        let settlement = Some(HoldSettlement { captured, released, placed_at_micros });
+        let mergeledger_types::HeldChange { account, placed, released, placed_at_micros, .. } =
+            change;
+        let settlement = Some(HoldRelease { released, placed_at_micros });
         entries.push(UsageEntry { account, amounts: [placed, 0], settlement });
     }
     for posting in record.iter_postings().filter(|posting| posting.counts_for_periods) {

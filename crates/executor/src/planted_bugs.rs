@@ -108,11 +108,18 @@ pub(crate) fn inject_cap_window(previous: u64, next: u64) -> Option<u64> {
 /// Takes the kind of a demand of a hold or a settlement.
 pub(crate) fn inject_demand_kind(kind: DemandKind) -> DemandKind {
     match (PLANTED_BUG.get(), kind) {
-        (Some(PlantedBug::FreezeRefusesVoid), DemandKind::Void) => DemandKind::Capture,
-        (Some(PlantedBug::CaptureIgnoresFreeze), DemandKind::Capture) => DemandKind::Void,
         (Some(PlantedBug::CaptureIgnoresPeriodLimits), DemandKind::Payment) => DemandKind::Refund,
         (Some(PlantedBug::RefundUsesPeriodLimits), DemandKind::Refund) => DemandKind::Payment,
         _ => kind,
+    }
+}
+
+/// Takes whether a debit freeze refuses a demand that settles holds.
+pub(crate) fn inject_freeze_rule(is_refusable: bool) -> bool {
+    match PLANTED_BUG.get() {
+        Some(PlantedBug::FreezeRefusesVoid) => true,
+        Some(PlantedBug::CaptureIgnoresFreeze) => false,
+        _ => is_refusable,
     }
 }
 

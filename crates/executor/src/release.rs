@@ -193,7 +193,7 @@ mod tests {
     #[test]
     fn held_change_round_trips_after_a_release_of_a_later_entry() {
         let release = Release { amount: 5, count: 2 };
-        let change = HeldChange { captured: u64::MAX, released: 9, restored: [0, 9] };
+        let change = HeldChange { released: u64::MAX, restored: [0, 9] };
         let mut suffix = vec![0];
         push_release(70, release, true, &mut suffix);
         push_held_change(3, &change, &mut suffix);

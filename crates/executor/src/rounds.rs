@@ -4,7 +4,7 @@
 
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 
-use crate::demand::ReceivedDemands;
+use crate::demand::{ReceivedDemands, SETTLEMENT_MARKER};
 use crate::division::{Division, check_divided_accounts, reserve_demands, target_renewals};
 use crate::inbox::Inbox;
 use crate::message::{Grant, MessagesBuilder, Outbox};
@@ -66,6 +66,14 @@ pub fn advance_step(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 
 fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     let StepInput { step, options, inbox, table, owner, settlement_round, .. } = input;
+    // Most markers start a message, which saves decoding the demands twice.
+    if step == 0
+        && options.has_counts()
+        && inbox.has_prefix(SETTLEMENT_MARKER)
+        && let Some(outbox) = settlement_round.start_round(inbox)
+    {
+        return Ok(Some(outbox));
+    }
     let is_renewal = step > 0 && options.has_renewals();
     let received = if is_renewal {
         decode_renewals(inbox, owner, options.has_counts())?
@@ -82,7 +90,7 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
         for (source, refusal) in owner.apply_account_operations::<Grant>(table, &received)? {
             records.push_record(source, &refusal);
         }
-    } else if !apply_releases(owner, table, &received, options)? {
+    } else if !apply_releases(owner, &received, options)? {
         return check_divided_accounts(owner, table).map(|()| None);
     } else if step / ROUND_COUNT == options.max_pass_count {
         let expected = 0..options.max_pass_count;
@@ -101,7 +109,6 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 /// Returns whether any shard has demands, which is equal on all shards.
 fn apply_releases(
     owner: &mut Owner,
-    table: &AccountTable,
     received: &ReceivedDemands,
     options: ExecutionOptions,
 ) -> Result<bool, DecodeError> {
@@ -114,7 +121,7 @@ fn apply_releases(
                     releases.push((owner.prefetch_entry(source, entry_index)?, release))
                 }
                 SuffixRecord::HeldChange(change) => {
-                    owner.add_held_change(table, owner.find_target(source, entry_index)?, change)?
+                    owner.add_held_change(owner.find_target(source, entry_index)?, change)?
                 }
             }
             Ok(())

@@ -34,6 +34,7 @@ pub struct UsageExtension {
     pub swept_amounts: [u64; 2],
     /// The part of the gross debits that new holds took.
     pub placed_amount: u128,
+    pub captured_amount: u128,
     /// The sum of the deltas of [`DemandKind::Offset`].
     pub offset_amount: u128,
     /// The deltas that count for periods, on each side that has a count limit.
@@ -68,13 +69,25 @@ impl UsageExtensions {
         Some(&mut self.extensions[self.numbers.get(usage_index)?.checked_sub(1)? as usize])
     }
 
+    /// Avoids all reallocations for the first `usage_count` usages.
+    pub fn reserve_extensions(&mut self, usage_count: usize) {
+        self.numbers.resize(usage_count.max(self.numbers.len()), 0);
+        self.extensions.reserve(usage_count.saturating_sub(self.extensions.len()));
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.extensions.capacity()
+    }
+
+    #[inline(always)]
     pub fn get_or_insert_extension(&mut self, usage_index: usize) -> &mut UsageExtension {
         if usage_index >= self.numbers.len() {
+            std::hint::cold_path();
             self.numbers.resize((usage_index + 1).next_power_of_two(), 0);
         }
         let number = &mut self.numbers[usage_index];
         if *number == 0 {
-            self.extensions.push(UsageExtension::default());
+            self.extensions.push(UsageExtension::EMPTY);
             *number = self.extensions.len() as u32;
         }
         &mut self.extensions[*number as usize - 1]
@@ -82,6 +95,16 @@ impl UsageExtensions {
 }
 
 impl UsageExtension {
+    pub const EMPTY: Self = Self {
+        exempt_amounts: [0; 2],
+        swept_amounts: [0; 2],
+        placed_amount: 0,
+        captured_amount: 0,
+        offset_amount: 0,
+        counts: [None; 2],
+        held_change: HeldChange { released: 0, restored: [0; 2] },
+    };
+
     /// Returns the amount that deltas of `kind` add to, besides the gross amount.
     #[inline(always)]
     pub fn find_amount_mut(&mut self, kind: DemandKind, side: Side) -> Option<&mut u128> {
@@ -89,7 +112,8 @@ impl UsageExtension {
             DemandKind::Refund => Some(&mut self.exempt_amounts[side as usize]),
             DemandKind::Hold => Some(&mut self.placed_amount),
             DemandKind::Offset => Some(&mut self.offset_amount),
-            DemandKind::Payment | DemandKind::Capture | DemandKind::Void => None,
+            DemandKind::Capture => Some(&mut self.captured_amount),
+            DemandKind::Payment | DemandKind::Void => None,
         }
     }
 
@@ -136,6 +160,14 @@ impl UsedAmounts {
         let gross = self.gross[side as usize].cast_signed();
         let counted = gross - extension.exempt_amounts[side as usize].cast_signed();
         [net, gross, counted, extension.counts[side as usize].unwrap_or(0).into()]
+    }
+
+    /// Returns whether `account` holds what the block captures and releases, and permits the captures.
+    pub fn are_settlements_valid(&self, account: &Account) -> bool {
+        let UsageExtension { captured_amount, held_change, .. } = self.extension;
+        captured_amount + u128::from(held_change.released) <= account.held.into()
+            && held_change.restored.iter().all(|&amount| amount <= held_change.released)
+            && (captured_amount == 0 || !account.limits.debits_frozen)
     }
 
     /// Returns what each limit of `side` still allows. `account` is as of the start of the block.

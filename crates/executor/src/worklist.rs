@@ -3,6 +3,8 @@
 use mergeledger_types::{Body, BodyView, OperationRow, OperationTable, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::table::prefetch_lines;
+
 /// An index into the deferred queue followed by the block's input.
 pub type Position = u32;
 
@@ -85,6 +87,17 @@ impl<'a> Worklist<'a> {
         let (table, index) = self.locate_position(position);
         let age = self.queue.ages.get(position as usize).copied().unwrap_or(0);
         WorkItem { table, row: &table.get_rows()[index], age }
+    }
+
+    /// Overlaps the cache misses of reading the bodies at `positions` that are no transfers.
+    pub fn prefetch_bodies(self, positions: impl Iterator<Item = Position> + Clone) {
+        let bodies = positions.filter_map(|position| self.get_item(position).get_other_body());
+        bodies.clone().for_each(prefetch_lines);
+        for body in bodies {
+            if let Body::Settlement(settlement) = body {
+                prefetch_lines(&**settlement);
+            }
+        }
     }
 
     /// Returns the table that holds `position`, and the index in it.

@@ -187,11 +187,11 @@ impl PeriodUsage {
     /// `debited_this_month`. Each is `None` without its cap. A hold that was placed earlier is not in
     /// that amount, so its release restores nothing.
     pub fn compute_debit_starts(&self, limits: &PeriodLimits) -> [Option<u64>; 2] {
-        let first_days = [self.day.into(), compute_month(self.day).first_day];
         let caps = [limits.debit_cap_per_day, limits.debit_cap_per_month];
         [0, 1].map(|index| {
             caps[index].map(|_| match self.debit_start_overrides_micros[index] {
-                0 => limits.compute_day_start(first_days[index]),
+                0 if index == 0 => limits.compute_day_start(self.day.into()),
+                0 => limits.compute_day_start(compute_month(self.day).first_day),
                 start_micros => start_micros,
             })
         })
@@ -217,12 +217,18 @@ impl PeriodUsage {
         }
     }
 
+    #[inline(always)]
+    fn has_monthly_usage(&self) -> bool {
+        self.debited_this_month | self.credited_this_month | self.debit_start_overrides_micros[1]
+            != 0
+    }
+
     /// An earlier `day` resets nothing.
     #[inline(always)]
     pub fn advance_day(self, day: i32) -> Self {
         if day <= self.day {
             self
-        } else if compute_month(day) == compute_month(self.day) {
+        } else if self.has_monthly_usage() && compute_month(day) == compute_month(self.day) {
             Self {
                 debit_start_overrides_micros: [0, self.debit_start_overrides_micros[1]],
                 ..Self::new(day, [0, 0, self.debited_this_month, self.credited_this_month])

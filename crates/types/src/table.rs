@@ -265,17 +265,23 @@ impl OperationTable {
                 let get_leg = |index: usize| Ok::<_, Infallible>(legs[index]);
                 let Ok(()) = self.try_push_transfer(id, data, legs.len(), get_leg);
             }
-            BodyView::Other(body) => {
-                let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
-                self.bodies.push(body.clone());
-                self.rows.push(OperationRow { id, content: RowContent::Other { body_index } });
-            }
+            BodyView::Other(body) => self.push_other_body(id, body.clone()),
         }
     }
 
     #[inline]
+    fn push_other_body(&mut self, id: PaymentId, body: Body) {
+        let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
+        self.bodies.push(body);
+        self.rows.push(OperationRow { id, content: RowContent::Other { body_index } });
+    }
+
+    #[inline]
     pub fn push_operation(&mut self, operation: Operation) {
-        self.push_body(operation.id, BodyView::from(&operation.body));
+        match operation.body {
+            ref body @ Body::Transfer { .. } => self.push_body(operation.id, BodyView::from(body)),
+            body => self.push_other_body(operation.id, body),
+        }
     }
 
     /// Appends operation `index` of `source`, with its actor.

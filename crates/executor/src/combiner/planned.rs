@@ -14,8 +14,6 @@ use crate::worklist::Position;
 /// The position and the age of a payment.
 type Payment = (Position, u8);
 
-/// Each method that adds a payment returns the index of its first link.
-#[derive(Default)]
 pub struct PlannedDeltas {
     /// By link.
     keys: Vec<DemandKey>,
@@ -26,15 +24,25 @@ pub struct PlannedDeltas {
 }
 
 impl PlannedDeltas {
-    pub fn add_hold(&mut self, payment: Payment, hold: &Hold) -> u32 {
-        self.add_debit(payment, (hold.from, hold.asset), DemandKind::Hold, hold.amount)
+    pub fn with_capacity(link_count: usize) -> Self {
+        Self {
+            keys: Vec::with_capacity(link_count),
+            links: Vec::with_capacity(link_count),
+            wide_links: Vec::with_capacity(link_count / 2),
+            deltas: Vec::new(),
+        }
     }
 
+    pub fn add_hold(&mut self, payment: Payment, hold: &Hold) {
+        self.add_debit(payment, (hold.from, hold.asset), DemandKind::Hold, hold.amount);
+    }
+
+    /// Returns the index of its link.
     pub fn add_expiry(&mut self, position: Position, hold: &OpenHold) -> u32 {
         self.add_debit((position, 0), (hold.from, hold.asset), DemandKind::Void, 1)
     }
 
-    /// The first link of a hold's settlement is its payer's, and has no amount. A release has no other.
+    /// Returns the index of the `Void` link, if `legs` release held funds. Otherwise it is arbitrary.
     pub fn add_settlement(
         &mut self,
         payment: Payment,
@@ -43,15 +51,18 @@ impl PlannedDeltas {
         legs: &[Leg],
     ) -> u32 {
         let (first_link, source) = (self.links.len() as u32, (legs[0].from, legs[0].asset));
+        if parent.hold.is_some() && legs.last().is_some_and(Leg::is_release) {
+            self.add_debit(payment, source, DemandKind::Void, 1);
+        }
         let deltas = legs.iter().copied().filter(|leg| !leg.is_release()).flat_map(split_leg);
         match (parent.hold.is_some(), matches!(action, SettlementAction::Capture { .. })) {
             (true, true) => {
-                self.add_debit(payment, source, DemandKind::Capture, 1);
+                self.add_debit(payment, source, DemandKind::Capture, legs[0].amount);
                 let first_netted_link = self.links.len();
                 self.add_netted_deltas(payment, DemandKind::Payment, deltas.skip(1));
                 self.offset_credit(payment, legs[0], first_netted_link);
             }
-            (true, false) => _ = self.add_debit(payment, source, DemandKind::Void, 1),
+            (true, false) => {}
             (false, true) => self.add_netted_deltas(payment, DemandKind::Payment, deltas),
             (false, false) => self.add_netted_deltas(payment, DemandKind::Refund, deltas),
         }
@@ -116,6 +127,7 @@ impl PlannedDeltas {
         self.deltas = deltas;
     }
 
+    #[inline(always)]
     fn add_link(
         &mut self,
         (position, age): Payment,

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AssetId, PaymentId};
-use serde::{Deserialize, Serialize};
 
 use super::{HoldTable, OpenHold};
 
-/// A block has at most one for each hold. The order of variants is part of the disk format.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// This many holds stay in the second-level cache between two loops over them.
+const CACHED_HOLD_COUNT: usize = 1024;
+
+/// A block has at most one for each hold.
+#[derive(Clone, Copy, Debug)]
 pub enum HoldChange {
     Placed(OpenHold),
     Reduced {
@@ -24,11 +26,16 @@ pub enum HoldChange {
 
 impl HoldChange {
     pub fn get_id(&self) -> PaymentId {
+        self.get_hold().id
+    }
+
+    /// Returns the old hold, or else the new one.
+    pub fn get_hold(&self) -> &OpenHold {
         let (Self::Placed(hold)
         | Self::Reduced { previous: hold, .. }
         | Self::Closed(hold)
         | Self::Expired(hold)) = self;
-        hold.id
+        hold
     }
 
     pub fn get_old_hold(&self) -> Option<OpenHold> {
@@ -64,6 +71,7 @@ impl HoldChange {
 impl HoldTable {
     /// Checks the preconditions of [`Self::apply_changes`] for changes that came from outside.
     pub fn validate_changes(&self, changes: &[HoldChange]) -> Result<(), DecodeError> {
+        self.prefetch_holds(changes.iter().map(HoldChange::get_id));
         let mut ids = BTreeSet::new();
         changes.iter().try_for_each(|change| {
             let id = change.get_id();
@@ -105,11 +113,25 @@ impl HoldTable {
     }
 
     pub fn apply_changes(&mut self, changes: &[HoldChange]) {
-        for change in changes {
-            match change.get_new_hold() {
-                Some(hold) => self.put_hold(&hold),
-                None => self.remove_hold(change.get_id()),
+        for changes in changes.chunks(CACHED_HOLD_COUNT) {
+            self.prefetch_holds(changes.iter().map(HoldChange::get_id));
+            let mut closed_ids = changes.iter().filter_map(|change| match change {
+                HoldChange::Closed(hold) | HoldChange::Expired(hold) => Some(hold.id),
+                HoldChange::Placed(_) | HoldChange::Reduced { .. } => None,
+            });
+            for change in changes {
+                match change {
+                    HoldChange::Placed(hold) => match closed_ids.next() {
+                        Some(closed_id) => self.replace_hold(closed_id, hold),
+                        None => self.put_hold(hold),
+                    },
+                    HoldChange::Reduced { .. } => {
+                        change.get_new_hold().iter().for_each(|hold| self.put_hold(hold))
+                    }
+                    HoldChange::Closed(_) | HoldChange::Expired(_) => {}
+                }
             }
+            closed_ids.for_each(|id| self.remove_hold(id));
         }
     }
 }

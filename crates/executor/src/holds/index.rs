@@ -6,6 +6,7 @@
 use mergeledger_types::PaymentId;
 
 use crate::hash::{HashSeed, hash_key};
+use crate::table::prefetch_value;
 
 /// An index into the dense array of open holds.
 pub type Slot = u32;
@@ -17,7 +18,7 @@ pub const MAX_SLOT_COUNT: usize = 1 << SLOT_BIT_COUNT;
 const PROBE_UNIT: u32 = 1 << SLOT_BIT_COUNT;
 
 const MIN_LOAD_PERCENT: usize = 30;
-const INITIAL_LOAD_PERCENT: usize = 72;
+const INITIAL_LOAD_PERCENT: usize = 77;
 const MAX_LOAD_PERCENT: usize = 88;
 const MIN_CAPACITY: usize = 16;
 
@@ -45,10 +46,19 @@ impl HoldIndex {
         self.find_position(id, has_id).map(|position| self.entries[position] % PROBE_UNIT)
     }
 
-    /// Indexes the last of `slot_count` slots, whose ID must be new.
-    pub fn push_slot(&mut self, slot_count: usize, get_id: impl Fn(Slot) -> PaymentId) {
+    #[inline]
+    pub fn prefetch_id(&self, id: PaymentId) {
+        prefetch_value(&self.entries[self.get_first_position(id)]);
+    }
+
+    /// Indexes `slot`, whose ID must be new. All others of the `slot_count` slots must be indexed.
+    pub fn insert_slot(
+        &mut self,
+        slot: Slot,
+        slot_count: usize,
+        get_id: impl Fn(Slot) -> PaymentId,
+    ) {
         assert!(slot_count <= MAX_SLOT_COUNT, "a shard has more than {MAX_SLOT_COUNT} open holds");
-        let slot = slot_count as Slot - 1;
         if slot_count * 100 > self.entries.len() * MAX_LOAD_PERCENT
             || !self.try_insert(get_id(slot), slot)
         {

@@ -2,6 +2,7 @@
 //! only the sums.
 
 mod changes;
+mod columns;
 mod index;
 mod page;
 mod replay;
@@ -10,6 +11,7 @@ mod table;
 use mergeledger_types::{Hold, HoldState, HoldStatus, ParentLeg, ParentState, PaymentId};
 
 pub use self::changes::HoldChange;
+pub use self::columns::{decode_hold_changes, encode_hold_changes};
 pub use self::page::OpenHold;
 pub use self::replay::HoldReplay;
 pub use self::table::HoldTable;
@@ -49,12 +51,13 @@ impl OpenHold {
         })
     }
 
+    #[inline]
     pub fn to_state(self) -> ParentState {
         let Self { from, to, asset, remainder, placed_at_micros, expires_at_micros, .. } = self;
         let leg = ParentLeg { source: from, payer: from, asset, remainder, is_refund: false };
         let status = HoldStatus::Open;
         ParentState {
-            legs: [leg].into_iter().collect(),
+            legs: smallvec::smallvec![leg],
             hold: Some(HoldState { to, placed_at_micros, expires_at_micros, status }),
             code: self.code,
             reference: self.reference,

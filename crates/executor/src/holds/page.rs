@@ -1,11 +1,17 @@
 //! An open hold, and its packed form in memory.
 
+use std::ops::Range;
+
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, AssetId, MAX_AMOUNT, PaymentId};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::table::{prefetch_lines, prefetch_value};
+
 pub const PAGE_HOLD_COUNT: usize = 256;
+/// The rows that share a bound on their expiry.
+const GROUP_HOLD_COUNT: usize = 32;
+const GROUP_COUNT: usize = PAGE_HOLD_COUNT / GROUP_HOLD_COUNT;
 
 /// Lasts until the year 2255.
 const PLACEMENT_BIT_COUNT: u32 = 53;
@@ -15,8 +21,7 @@ const MICROS_PER_MILLI: u64 = 1000;
 pub const HOLD_WORD_COUNT: usize = 10;
 pub type HoldWords = [u64; HOLD_WORD_COUNT];
 
-/// The order of fields is part of the disk format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OpenHold {
     pub id: PaymentId,
     pub from: AccountId,
@@ -62,6 +67,7 @@ impl OpenHold {
     }
 
     /// The order of the words is part of the disk format.
+    #[inline]
     pub fn to_words(self) -> HoldWords {
         let [payee_word, low_word, high_word] = self.get_optional_words();
         [
@@ -107,7 +113,9 @@ impl OpenHold {
 
 #[inline]
 pub fn hash_words(words: &HoldWords) -> u64 {
-    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+    let mut bytes = [[0; 8]; HOLD_WORD_COUNT];
+    bytes.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
+    xxh3_64(bytes.as_flattened())
 }
 
 /// Returns the payee and the reference.
@@ -150,18 +158,26 @@ impl Row {
 
 pub struct Page {
     rows: Box<[Row; PAGE_HOLD_COUNT]>,
+    /// By group, at most its earliest expiry. A removal does not raise it.
+    expiry_bounds: Box<[u64; GROUP_COUNT]>,
     /// Each is absent until a hold needs it; see [`OpenHold::get_optional_words`].
     optional_columns: [Option<Box<[u64; PAGE_HOLD_COUNT]>>; 3],
 }
 
 impl Page {
     pub fn new() -> Self {
-        Self { rows: Box::new([Row::default(); _]), optional_columns: Default::default() }
+        Self {
+            rows: Box::new([Row::default(); _]),
+            expiry_bounds: Box::new([u64::MAX; _]),
+            optional_columns: Default::default(),
+        }
     }
 
     pub fn get_heap_bytes(&self) -> usize {
         let columns = self.optional_columns.iter().flatten();
-        size_of_val(&*self.rows) + columns.map(|column| size_of_val(&**column)).sum::<usize>()
+        size_of_val(&*self.rows)
+            + size_of_val(&*self.expiry_bounds)
+            + columns.map(|column| size_of_val(&**column)).sum::<usize>()
     }
 
     #[inline]
@@ -170,15 +186,51 @@ impl Page {
     }
 
     #[inline]
-    pub fn get_expiry(&self, row: usize) -> u64 {
-        self.rows[row].unpack_times().1
+    pub fn prefetch_hold(&self, row: usize) {
+        prefetch_lines(&self.rows[row]);
+        prefetch_value(&self.expiry_bounds[row / GROUP_HOLD_COUNT]);
+        self.optional_columns.iter().flatten().for_each(|column| prefetch_value(&column[row]));
     }
 
+    /// Iterates over those of the first `row_count` holds that have expired at `timestamp_micros`.
+    pub fn iter_due_holds(
+        &self,
+        row_count: usize,
+        timestamp_micros: u64,
+    ) -> impl Iterator<Item = OpenHold> {
+        (0..GROUP_COUNT)
+            .filter(move |&group| self.expiry_bounds[group] <= timestamp_micros)
+            .flat_map(move |group| self.load_group(group, row_count))
+            .filter(move |&row| self.rows[row].unpack_times().1 <= timestamp_micros)
+            .map(|row| self.get_hold(row))
+    }
+
+    /// Returns a time at or before the earliest expiry of the first `row_count` holds. It is after
+    /// `timestamp_micros`, unless one has expired by then.
+    pub fn compute_expiry_bound(&mut self, row_count: usize, timestamp_micros: u64) -> u64 {
+        for group in 0..GROUP_COUNT {
+            if self.expiry_bounds[group] <= timestamp_micros {
+                let rows = self.load_group(group, row_count);
+                let bound = rows.map(|row| self.rows[row].unpack_times().1).min();
+                self.expiry_bounds[group] = bound.unwrap_or(u64::MAX);
+            }
+        }
+        self.expiry_bounds.iter().copied().fold(u64::MAX, u64::min)
+    }
+
+    /// Prefetches and returns the rows of `group` that are below `row_count`.
+    fn load_group(&self, group: usize, row_count: usize) -> Range<usize> {
+        let [start, end] = [group, group + 1].map(|it| (it * GROUP_HOLD_COUNT).min(row_count));
+        prefetch_lines(&self.rows[start..end]);
+        start..end
+    }
+
+    #[inline]
     pub fn get_hold(&self, row: usize) -> OpenHold {
         let Row { id, from, remainder, asset, code, .. } = self.rows[row];
         let (placed_at_micros, expires_at_micros, settlement_count) = self.rows[row].unpack_times();
-        let words =
-            self.optional_columns.each_ref().map(|column| column.as_ref().map_or(0, |it| it[row]));
+        let get_word = |index: usize| self.optional_columns[index].as_ref().map_or(0, |it| it[row]);
+        let words = [get_word(0), get_word(1), get_word(2)];
         let (to, reference) = split_optional_words(from, words);
         OpenHold {
             id: PaymentId(id),
@@ -194,7 +246,10 @@ impl Page {
         }
     }
 
-    pub fn set_hold(&mut self, row: usize, hold: &OpenHold) {
+    /// Returns the growth of [`Self::get_heap_bytes`].
+    pub fn set_hold(&mut self, row: usize, hold: &OpenHold) -> usize {
+        let bound = &mut self.expiry_bounds[row / GROUP_HOLD_COUNT];
+        *bound = hold.expires_at_micros.min(*bound);
         let (placement, lifetime_millis) =
             hold.pack_times().unwrap_or_else(|| panic!("{hold:?} is out of range"));
         self.rows[row] = Row {
@@ -206,10 +261,13 @@ impl Page {
             placement,
             lifetime_millis,
         };
+        let mut added_bytes = 0;
         for (column, word) in self.optional_columns.iter_mut().zip(hold.get_optional_words()) {
-            if word != 0 || column.is_some() {
-                column.get_or_insert_with(|| Box::new([0; _]))[row] = word;
+            if word != 0 && column.is_none() {
+                added_bytes += size_of_val(&**column.insert(Box::new([0; _])));
             }
+            column.iter_mut().for_each(|column| column[row] = word);
         }
+        added_bytes
     }
 }

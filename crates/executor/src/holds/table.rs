@@ -5,18 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 use mergeledger_types::{AssetId, PaymentId};
 
+use super::columns::{decode_hold_columns, encode_hold_columns};
 use super::index::{HoldIndex, MAX_SLOT_COUNT, Slot};
-use super::page::{HOLD_WORD_COUNT, OpenHold, PAGE_HOLD_COUNT, Page, hash_words};
+use super::page::{OpenHold, PAGE_HOLD_COUNT, Page, hash_words};
 use crate::hash::HashSeed;
 
 pub struct HoldTable {
     pages: Vec<Page>,
     /// By page, at most its earliest expiry. A removal does not raise it, so it differs among replicas.
     expiry_bounds: Vec<u64>,
+    /// The sum of the pages' heap memory.
+    page_bytes: usize,
     hold_count: usize,
     index: HoldIndex,
     /// The sum of the holds' hashes.
@@ -30,6 +32,7 @@ impl HoldTable {
         Self {
             pages: Vec::new(),
             expiry_bounds: Vec::new(),
+            page_bytes: 0,
             hold_count: 0,
             index: HoldIndex::with_capacity(0, seed),
             checksum: 0,
@@ -51,14 +54,31 @@ impl HoldTable {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.pages.iter().map(Page::get_heap_bytes).sum::<usize>()
+        self.page_bytes
             + self.pages.capacity() * size_of::<Page>()
             + self.expiry_bounds.capacity() * size_of::<u64>()
             + self.index.get_memory_bytes()
     }
 
+    pub fn contains_hold(&self, id: PaymentId) -> bool {
+        self.find_slot(id).is_some()
+    }
+
+    #[inline]
     pub fn find_hold(&self, id: PaymentId) -> Option<OpenHold> {
         self.find_slot(id).map(|slot| self.get_hold(slot))
+    }
+
+    /// Overlaps the cache misses of later lookups and changes of `ids`.
+    pub fn prefetch_holds(&self, ids: impl Iterator<Item = PaymentId> + Clone) {
+        ids.clone().for_each(|id| self.index.prefetch_id(id));
+        for id in ids {
+            self.index.find_slot(id, |slot| {
+                let (page_index, row) = locate_slot(slot);
+                self.pages[page_index].prefetch_hold(row);
+                false
+            });
+        }
     }
 
     /// Iterates in the order of the array.
@@ -71,10 +91,8 @@ impl HoldTable {
         let page_indices = (0..self.pages.len())
             .filter(move |&page_index| self.expiry_bounds[page_index] <= timestamp_micros);
         page_indices.flat_map(move |page_index| {
-            let page = &self.pages[page_index];
-            (0..self.count_page_holds(page_index))
-                .filter(move |&row| page.get_expiry(row) <= timestamp_micros)
-                .map(|row| page.get_hold(row))
+            self.pages[page_index]
+                .iter_due_holds(self.count_page_holds(page_index), timestamp_micros)
         })
     }
 
@@ -83,9 +101,9 @@ impl HoldTable {
     pub fn compute_expiry_bound(&mut self, timestamp_micros: u64) -> Option<u64> {
         for page_index in 0..self.pages.len() {
             if self.expiry_bounds[page_index] <= timestamp_micros {
-                let rows = 0..self.count_page_holds(page_index);
-                let bound = rows.map(|row| self.pages[page_index].get_expiry(row)).min();
-                self.expiry_bounds[page_index] = bound.expect("no page is empty");
+                let row_count = self.count_page_holds(page_index);
+                self.expiry_bounds[page_index] =
+                    self.pages[page_index].compute_expiry_bound(row_count, timestamp_micros);
                 if self.expiry_bounds[page_index] <= timestamp_micros {
                     break;
                 }
@@ -105,19 +123,43 @@ impl HoldTable {
     fn push_hold(&mut self, hold: &OpenHold) {
         self.add_to_totals(hold, 1);
         if self.hold_count.is_multiple_of(PAGE_HOLD_COUNT) {
-            self.pages.push(Page::new());
+            let page = Page::new();
+            self.page_bytes += page.get_heap_bytes();
+            self.pages.push(page);
             self.expiry_bounds.push(u64::MAX);
         }
-        self.store_hold(self.hold_count as Slot, hold);
         self.hold_count += 1;
-        self.index.push_slot(self.hold_count, |slot| get_id(&self.pages, slot));
+        self.fill_slot(self.hold_count as Slot - 1, hold);
+    }
+
+    fn fill_slot(&mut self, slot: Slot, hold: &OpenHold) {
+        self.store_hold(slot, hold);
+        self.index.insert_slot(slot, self.hold_count, |slot| get_id(&self.pages, slot));
+    }
+
+    /// Returns the slot of `id`, which must be open, after removing it from the totals and the index.
+    fn vacate_slot(&mut self, id: PaymentId) -> Slot {
+        let slot = self.find_slot(id).unwrap_or_else(|| panic!("hold {id} is not open"));
+        self.add_to_totals(&self.get_hold(slot), -1);
+        self.index.remove_slot(id, slot);
+        slot
+    }
+
+    /// Removes `closed_id`, which must be open, and puts `hold`. If that is new, it takes the free slot,
+    /// so that no other hold moves.
+    pub fn replace_hold(&mut self, closed_id: PaymentId, hold: &OpenHold) {
+        if self.find_slot(hold.id).is_some() {
+            self.remove_hold(closed_id);
+            return self.put_hold(hold);
+        }
+        let slot = self.vacate_slot(closed_id);
+        self.add_to_totals(hold, 1);
+        self.fill_slot(slot, hold);
     }
 
     /// Moves the last hold into the slot of `id`, which must be open.
     pub fn remove_hold(&mut self, id: PaymentId) {
-        let slot = self.find_slot(id).unwrap_or_else(|| panic!("hold {id} is not open"));
-        self.add_to_totals(&self.get_hold(slot), -1);
-        self.index.remove_slot(id, slot);
+        let slot = self.vacate_slot(id);
         self.hold_count -= 1;
         if slot as usize != self.hold_count {
             let last_hold = self.get_hold(self.hold_count as Slot);
@@ -125,7 +167,8 @@ impl HoldTable {
             self.store_hold(slot, &last_hold);
         }
         let page_count = self.hold_count.div_ceil(PAGE_HOLD_COUNT);
-        self.pages.truncate(page_count);
+        self.page_bytes -=
+            self.pages.drain(page_count..).map(|it| it.get_heap_bytes()).sum::<usize>();
         self.expiry_bounds.truncate(page_count);
         self.index.shrink_entries(self.hold_count, |slot| get_id(&self.pages, slot));
     }
@@ -142,9 +185,7 @@ impl HoldTable {
             let rows = 0..self.count_page_holds(page_index);
             holds.extend(rows.map(|row| page.get_hold(row).to_words()));
             checksum = holds.iter().map(hash_words).fold(checksum, u64::wrapping_add);
-            for word_index in 0..HOLD_WORD_COUNT {
-                encode_column(holds.iter().map(|words| words[word_index]), output);
-            }
+            encode_hold_columns(&holds, output);
         }
         assert!(
             checksum == self.checksum,
@@ -161,12 +202,7 @@ impl HoldTable {
         table.index = HoldIndex::with_capacity(hold_count.min(input.len()), seed);
         while table.hold_count < hold_count {
             let row_count = (hold_count - table.hold_count).min(PAGE_HOLD_COUNT);
-            let mut columns = [Column::default(); HOLD_WORD_COUNT];
-            for column in &mut columns {
-                *column = Column::decode(input, row_count)?;
-            }
-            for row in 0..row_count {
-                let hold = OpenHold::from_words(columns.map(|column| column.get_value(row)));
+            for hold in decode_hold_columns(input, row_count)? {
                 hold.validate()?;
                 if table.find_slot(hold.id).is_some() {
                     return Err(DecodeError::Malformed("an open hold occurs twice"));
@@ -177,10 +213,12 @@ impl HoldTable {
         Ok(table)
     }
 
+    #[inline]
     fn find_slot(&self, id: PaymentId) -> Option<Slot> {
         self.index.find_slot(id, |slot| get_id(&self.pages, slot) == id)
     }
 
+    #[inline]
     fn get_hold(&self, slot: Slot) -> OpenHold {
         let (page_index, row) = locate_slot(slot);
         self.pages[page_index].get_hold(row)
@@ -188,7 +226,7 @@ impl HoldTable {
 
     fn store_hold(&mut self, slot: Slot, hold: &OpenHold) {
         let (page_index, row) = locate_slot(slot);
-        self.pages[page_index].set_hold(row, hold);
+        self.page_bytes += self.pages[page_index].set_hold(row, hold);
         let bound = &mut self.expiry_bounds[page_index];
         *bound = hold.expires_at_micros.min(*bound);
     }

@@ -1,8 +1,8 @@
-//! What captures, voids and expiries do to the payers of their holds.
+//! What releases of held funds do to the payers of their holds.
 //!
 //! A release restores a daily or monthly amount only if the hold is counted in it, which depends on
-//! the hold's time and on the account. So a `Capture` or `Void` demand only asks the owner for the
-//! start of each amount. The requester then merges all settlements of that demand into one
+//! the hold's time and on the account. So a `Void` demand only asks the owner for the
+//! start of each amount. The requester then merges all releases of that demand into one
 //! [`HeldChange`], and sends it with its releases. A hot account costs its owner one record per shard.
 //!
 //! The owner applies these changes at the end of the block. They can only raise its allowances.
@@ -14,49 +14,41 @@ use serde::{Deserialize, Serialize};
 /// See [`mergeledger_types::PeriodUsage::compute_debit_starts`].
 pub type DebitStarts = [Option<u64>; 2];
 
-/// What one committed settlement takes from its hold.
+/// What one committed settlement releases of its hold.
 #[derive(Clone, Copy)]
-pub struct HoldSettlement {
-    pub captured: u64,
+pub struct HoldRelease {
     pub released: u64,
     /// The time of the hold's block.
     pub placed_at_micros: u64,
 }
 
-/// The sum of settlements of one account's holds.
+/// The sum of releases of one account's holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldChange {
-    pub captured: u64,
     pub released: u64,
     /// The part of `released` that is counted in the day's debits, and that in the month's.
     pub restored: [u64; 2],
 }
 
 impl HeldChange {
-    pub fn new(settlement: HoldSettlement, starts: DebitStarts) -> Self {
-        let HoldSettlement { captured, released, placed_at_micros } = settlement;
+    pub fn new(release: HoldRelease, starts: DebitStarts) -> Self {
+        let HoldRelease { released, placed_at_micros } = release;
         let is_counted = |start: Option<u64>| start.is_some_and(|start| placed_at_micros >= start);
         let restored = starts.map(|start| if is_counted(start) { released } else { 0 });
-        Self { captured, released, restored }
+        Self { released, restored }
     }
 
     /// Returns `None` on overflow, which settlements of one account's holds cannot cause.
     pub fn add_change(self, other: Self) -> Option<Self> {
         let add_restored = |index: usize| self.restored[index].checked_add(other.restored[index]);
         Some(Self {
-            captured: self.captured.checked_add(other.captured)?,
             released: self.released.checked_add(other.released)?,
             restored: [add_restored(0)?, add_restored(1)?],
         })
     }
-
-    /// Returns the decrease of `held`.
-    pub fn get_settled_amount(&self) -> u128 {
-        u128::from(self.captured) + u128::from(self.released)
-    }
 }
 
-/// The requester's state. Its keys are indices of `Capture` and `Void` demands.
+/// The requester's state. Its keys are indices of `Void` demands.
 #[derive(Default)]
 pub struct HeldChanges {
     /// Lacks the accounts without a daily or monthly debit cap.
@@ -70,10 +62,10 @@ impl HeldChanges {
     }
 
     /// Requires that the first pass's grants are decoded, and have not refused the demand.
-    pub fn add_settlement(&mut self, demand_index: u32, settlement: HoldSettlement) {
+    pub fn add_release(&mut self, demand_index: u32, release: HoldRelease) {
         let starts = self.starts.get(&demand_index).copied().unwrap_or_default();
         let sum = self.unsent_changes.entry(demand_index).or_default();
-        *sum = (sum.add_change(HeldChange::new(settlement, starts)))
+        *sum = (sum.add_change(HeldChange::new(release, starts)))
             .expect("settlements take at most the held amount of their account");
     }
 

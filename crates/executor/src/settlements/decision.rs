@@ -1,28 +1,39 @@
 //! Completes a [`SettlementPlan`] once the grants have decided its reserved operations.
 
-use mergeledger_types::{Body, Legs, RefusalReason};
+use mergeledger_types::RefusalReason;
 
-use super::SettlementPlan;
-use super::family::{Admission, Family, is_release};
-use super::plan::{Member, create_refusal, get_settlement};
+use super::family::{Admission, Family, compute_hold_change, get_released_amount, is_release};
+use super::plan::{Member, PreparedChange, create_refusal, get_settlement};
+use super::{SettlementPlan, is_planned};
 use crate::MAX_AGE;
 use crate::combiner::CombinedDemands;
 use crate::holds::{HoldChange, OpenHold};
-use crate::release::held_changes::HoldSettlement;
+use crate::release::held_changes::HoldRelease;
 use crate::worklist::{Disposition, Position, Worklist, find_disposition};
 
 /// The results of the operations that the grants do not decide.
 #[derive(Default)]
 struct Results {
     dispositions: Vec<(Position, Disposition)>,
-    /// With the index of the payer's link.
-    hold_settlements: Vec<(u32, HoldSettlement)>,
+    /// With the index of the `Void` link.
+    hold_releases: Vec<(u32, HoldRelease)>,
+}
+
+impl Results {
+    /// Ignores an amount of 0.
+    fn add_release(&mut self, void_link: u32, released: u64, placed_at_micros: u64) {
+        #[cfg(feature = "planted-bugs")]
+        let placed_at_micros = crate::planted_bugs::inject_placement_time(placed_at_micros);
+        if released > 0 {
+            self.hold_releases.push((void_link, HoldRelease { released, placed_at_micros }));
+        }
+    }
 }
 
 impl SettlementPlan {
     /// Follows each grant round. `dispositions` must have `Deferred` for exactly the payments that
     /// the grants have left undecided. Adds those of the plan's other operations. The plan's links
-    /// must be the first of `demands`, which gets what the commits take from holds.
+    /// must be the first of `demands`, which gets what the commits release of holds.
     pub fn handle_grants(
         &mut self,
         worklist: Worklist,
@@ -36,20 +47,24 @@ impl SettlementPlan {
             return;
         }
         dispositions.sort_by_key(|entry| entry.0);
-        let find_result = |member: &Member| find_disposition(dispositions, member.position);
-        let members = self.placements.iter().chain(&self.members);
+        let is_undecided_member = |&(position, disposition): &(Position, Disposition)| {
+            disposition == Disposition::Deferred
+                && is_planned(worklist.get_item(position).get_other_body())
+        };
         let mut results = Results::default();
-        if !is_last_pass && members.clone().any(|it| find_result(it) == Some(Disposition::Deferred))
-        {
-            let unfinished = members.filter(|member| find_result(member).is_none());
-            results.dispositions.extend(unfinished.map(|it| create_deferral(it.position)));
+        if !is_last_pass && dispositions.iter().any(is_undecided_member) {
+            let positions = (self.prepared_changes.iter().map(|change| change.position))
+                .chain(self.waiting_placements.iter().copied())
+                .chain(self.members.iter().map(|member| member.position));
+            let unfinished = positions.filter(|&it| find_disposition(dispositions, it).is_none());
+            results.dispositions.extend(unfinished.map(create_deferral));
         } else {
             self.decide_operations(worklist, dispositions, &mut results);
         }
         dispositions.append(&mut results.dispositions);
-        for (link_index, settlement) in results.hold_settlements {
+        for (link_index, release) in results.hold_releases {
             let demand_index = demands.links[link_index as usize].demand_index;
-            demands.held_changes.add_settlement(demand_index, settlement);
+            demands.held_changes.add_release(demand_index, release);
         }
     }
 
@@ -59,48 +74,63 @@ impl SettlementPlan {
         exclusions: &[(Position, Disposition)],
         results: &mut Results,
     ) {
-        self.decide_placements(worklist, exclusions, results);
+        self.decide_prepared_changes(exclusions, results);
+        for &position in &self.waiting_placements {
+            let disposition = match self.free_hold_count {
+                0 => create_refusal(RefusalReason::TooManyHolds),
+                _ => defer_operation(worklist, position),
+            };
+            results.dispositions.push((position, disposition));
+        }
         for mut family in std::mem::take(&mut self.families) {
             self.decide_family(&mut family, worklist, exclusions, results);
-            self.effects.hold_changes.extend(family.compute_hold_change());
+            let change = family.open_hold.and_then(|hold| compute_hold_change(hold, &family.state));
+            self.effects.hold_changes.extend(change);
         }
         self.effects.parent_states.sort_unstable_by_key(|entry| entry.0);
-        results.hold_settlements.extend(self.expiries.iter().map(|&(hold, link_index)| {
-            let OpenHold { remainder: released, placed_at_micros, .. } = hold;
-            (link_index, HoldSettlement { captured: 0, released, placed_at_micros })
-        }));
+        for &(OpenHold { remainder, placed_at_micros, .. }, void_link) in &self.expiries {
+            results
+                .hold_releases
+                .push((void_link, HoldRelease { released: remainder, placed_at_micros }));
+        }
         let deferrals = results.dispositions.iter().filter(|it| it.1 == Disposition::Deferred);
         self.deferred_positions = Some(deferrals.map(|entry| entry.0).collect());
     }
 
-    fn decide_placements(
+    /// Removes the hold change of each operation in `exclusions`, and commits the others.
+    fn decide_prepared_changes(
         &mut self,
-        worklist: Worklist,
-        exclusions: &[(Position, Disposition)],
+        mut exclusions: &[(Position, Disposition)],
         results: &mut Results,
     ) {
-        for &Member { position, admission, .. } in &self.placements {
-            let item = worklist.get_item(position);
-            let Some(Body::Hold(hold)) = item.get_other_body() else {
-                panic!("the placement at position {position} is no hold");
+        let Self { prepared_changes, effects, free_hold_count, .. } = self;
+        results.dispositions.reserve(prepared_changes.len() + self.members.len());
+        effects.parent_changes.reserve(prepared_changes.len());
+        let (mut prepared_changes, mut change_count) = (prepared_changes.iter(), 0);
+        effects.hold_changes.retain(|change| {
+            let Some(&PreparedChange { position, amount, released_amount, void_link }) =
+                prepared_changes.next()
+            else {
+                return true;
             };
-            match admission {
-                Admission::Reserved if find_disposition(exclusions, position).is_some() => {}
-                Admission::Reserved => {
-                    let hold = OpenHold::from_hold(item.row.id, hold, self.timestamp_micros);
-                    #[cfg(feature = "planted-bugs")]
-                    let hold = crate::planted_bugs::inject_placed_hold(hold);
-                    self.effects.hold_changes.push(HoldChange::Placed(hold));
-                    self.free_hold_count -= 1;
-                }
-                Admission::Waiting if self.free_hold_count == 0 => results
-                    .dispositions
-                    .push((position, create_refusal(RefusalReason::TooManyHolds))),
-                Admission::Waiting => {
-                    results.dispositions.push((position, defer_operation(worklist, position)))
+            exclusions = &exclusions[exclusions.iter().take_while(|it| it.0 < position).count()..];
+            let is_committed = exclusions.first().is_none_or(|entry| entry.0 != position);
+            match (change, is_committed) {
+                (HoldChange::Placed(_), _) => *free_hold_count += usize::from(!is_committed),
+                (_, false) => effects.parent_states.push((position, change.get_hold().to_state())),
+                (_, true) => {
+                    effects.parent_changes.push((position, change_count));
+                    results.dispositions.push((position, Disposition::CommittedAmount(amount)));
+                    results.add_release(
+                        void_link,
+                        released_amount,
+                        change.get_hold().placed_at_micros,
+                    );
                 }
             }
-        }
+            change_count += u32::from(is_committed);
+            is_committed
+        });
     }
 
     /// The serial order is the reserved settlements, the waiting releases, and the other waiting ones.
@@ -122,7 +152,7 @@ impl SettlementPlan {
         });
         // The first refusal by a limit. It is as valid for every request with the same legs.
         let mut first_refusal = None;
-        for &Member { position, admission, first_link } in &*members {
+        for &Member { position, admission, void_link } in &*members {
             let settlement = get_settlement(worklist, position);
             let legs = family.state.plan_settlement(settlement, self.timestamp_micros);
             if let Some(exclusion) = find_disposition(exclusions, position) {
@@ -151,8 +181,13 @@ impl SettlementPlan {
                     }
                 }
                 (_, Ok(legs)) => {
-                    let held_legs = describe_held_legs(family, &legs);
-                    results.hold_settlements.extend(held_legs.map(|it| (first_link, it)));
+                    if let Some(hold) = family.state.hold {
+                        results.add_release(
+                            void_link,
+                            get_released_amount(&legs),
+                            hold.placed_at_micros,
+                        );
+                    }
                     family.state.apply_legs(&settlement.action, &legs);
                     Disposition::CommittedAmount(legs[0].amount)
                 }
@@ -167,13 +202,4 @@ fn defer_operation(worklist: Worklist, position: Position) -> Disposition {
         MAX_AGE => create_refusal(RefusalReason::Contended),
         _ => Disposition::Deferred,
     }
-}
-
-fn describe_held_legs(family: &Family, legs: &Legs) -> Option<HoldSettlement> {
-    let placed_at_micros = family.state.hold?.placed_at_micros;
-    #[cfg(feature = "planted-bugs")]
-    let placed_at_micros = crate::planted_bugs::inject_placement_time(placed_at_micros);
-    let captured = if legs[0].is_release() { 0 } else { legs[0].amount };
-    let released = legs.last().filter(|leg| leg.is_release()).map_or(0, |leg| leg.amount);
-    Some(HoldSettlement { captured, released, placed_at_micros })
 }

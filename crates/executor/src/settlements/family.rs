@@ -72,13 +72,17 @@ fn iter_demanded_legs(legs: &[Leg]) -> impl Iterator<Item = &Leg> {
     legs.iter().filter(|leg| !leg.is_release())
 }
 
-impl Family {
-    pub fn compute_hold_change(&self) -> Option<HoldChange> {
-        let previous = self.open_hold?;
-        match OpenHold::from_state(previous.id, &self.state) {
-            None => Some(HoldChange::Closed(previous)),
-            Some(hold @ OpenHold { remainder, settlement_count, .. }) => (hold != previous)
-                .then_some(HoldChange::Reduced { previous, remainder, settlement_count }),
-        }
+/// Returns what the planned `legs` of a hold's settlement return to its payer.
+pub fn get_released_amount(legs: &[Leg]) -> u64 {
+    legs.last().filter(|leg| leg.is_release()).map_or(0, |leg| leg.amount)
+}
+
+/// `state` is that of `previous` after a block's commits.
+#[inline]
+pub fn compute_hold_change(previous: OpenHold, state: &ParentState) -> Option<HoldChange> {
+    match OpenHold::from_state(previous.id, state) {
+        None => Some(HoldChange::Closed(previous)),
+        Some(hold @ OpenHold { remainder, settlement_count, .. }) => (hold != previous)
+            .then_some(HoldChange::Reduced { previous, remainder, settlement_count }),
     }
 }

@@ -6,29 +6,19 @@
 //! used by one shard alone, so no other message concerns it. See `journal/holds.md`.
 
 mod decision;
+mod effects;
 mod family;
 mod plan;
 mod round;
 
 use mergeledger_types::{Body, OperationTable, ParentState, RefusalReason, Settlement};
-use serde::{Deserialize, Serialize};
 
+pub use self::effects::SettlementEffects;
 pub use self::plan::{PlanInput, SettlementPlan};
 pub use self::round::{SettlementRound, mark_messages};
-use crate::holds::HoldChange;
-use crate::worklist::Position;
 
 /// Returns the state, through the previous block, of a settlement's parent that is no open hold.
 pub type FindParentState<'a> = &'a dyn Fn(&Settlement) -> Result<ParentState, RefusalReason>;
-
-/// The share of holds and settlements in a block's effects.
-#[derive(Default, Serialize, Deserialize)]
-pub struct SettlementEffects {
-    /// For each settlement that gets a record or is deferred, by ascending position. That of a
-    /// commit is the state just before it, which determines its legs.
-    pub parent_states: Vec<(Position, ParentState)>,
-    pub hold_changes: Vec<HoldChange>,
-}
 
 /// Returns whether an operation with `body` sends its demands in the settlement round.
 pub fn is_planned(body: Option<&Body>) -> bool {

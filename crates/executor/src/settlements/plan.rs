@@ -1,21 +1,28 @@
 //! Decides, when a block is staged, which holds, settlements and expiries send demands.
 
 use mergeledger_types::{
-    Body, Hold, ParentState, Refusal, RefusalReason, Settlement, SettlementAction, ShardCount,
+    Body, Hold, ParentState, PaymentId, Refusal, RefusalReason, Settlement, SettlementAction,
+    ShardCount,
 };
 
-use super::family::{Admission, Family, Reservations, is_release};
+use super::family::{
+    Admission, Family, Reservations, compute_hold_change, get_released_amount, is_release,
+};
 use super::{FindParentState, SettlementEffects};
 use crate::combiner::PlannedDeltas;
+use crate::hash::{HashSeed, find_first_uses};
 use crate::holds::{HoldChange, HoldTable, OpenHold};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::worklist::{Disposition, Position, Worklist};
+use crate::worklist::{Disposition, Position, WorkItem, Worklist};
 
 /// The expiries of one block, over all shards.
 const MAX_BLOCK_EXPIRY_COUNT: usize = 1 << 17;
 /// Overrides [`MAX_BLOCK_EXPIRY_COUNT`], because a cluster with many shards has many nodes.
 const MIN_SHARD_EXPIRY_LIMIT: usize = 1 << 11;
+
+/// Per hold or settlement. A capture with a fee has four, and a hold one.
+const TYPICAL_LINK_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
 pub struct PlanInput<'a> {
@@ -24,24 +31,39 @@ pub struct PlanInput<'a> {
     pub timestamp_micros: u64,
     pub max_open_hold_count: u32,
     pub shard_count: ShardCount,
+    pub seed: HashSeed,
     pub find_parent_state: FindParentState<'a>,
 }
 
-/// An operation that was not refused when its block was staged.
+/// A reserved hold, or the block's only settlement of an open hold. It commits unless a grant excludes
+/// it, so its [`HoldChange`] is computed while its body is in the cache.
+#[derive(Clone, Copy)]
+pub(super) struct PreparedChange {
+    pub position: Position,
+    /// That of the settlement's first leg, or 0 for a hold.
+    pub amount: u64,
+    pub released_amount: u64,
+    /// See [`Member::void_link`].
+    pub void_link: u32,
+}
+
+/// Any other settlement that was not refused when its block was staged.
 #[derive(Clone, Copy)]
 pub(super) struct Member {
     pub position: Position,
     pub admission: Admission,
-    /// The index of its first link, if it has demands. For a hold's settlement, it is the payer's.
-    pub first_link: u32,
+    /// The index of its `Void` link, if it can release held funds.
+    pub void_link: u32,
 }
 
 #[derive(Default)]
 pub struct SettlementPlan {
     pub(super) timestamp_micros: u64,
-    /// The new holds, in order of position. One is reserved if the shard's limit has room for it
-    /// and for all earlier ones.
-    pub(super) placements: Vec<Member>,
+    /// In order of position, and parallel to the first hold changes of `effects`.
+    pub(super) prepared_changes: Vec<PreparedChange>,
+    /// The new holds for which the shard's limit has no room after all earlier ones.
+    pub(super) waiting_placements: Vec<Position>,
+    /// What the limit leaves after the reserved holds.
     pub(super) free_hold_count: usize,
     /// By family, and within one in order of position.
     pub(super) members: Vec<Member>,
@@ -78,16 +100,41 @@ impl SettlementPlan {
         let free_hold_count =
             free_hold_count + usize::from(is_planted(PlantedBug::HoldLimitIsOneHigher));
         let mut plan = Self { timestamp_micros, free_hold_count, ..Self::default() };
-        let (mut deltas, mut settlements) = (PlannedDeltas::default(), Vec::new());
+        plan.prepared_changes.reserve(positions.len());
+        plan.effects.hold_changes.reserve(positions.len() + positions.len() / 8);
+        let mut deltas = PlannedDeltas::with_capacity(TYPICAL_LINK_COUNT * positions.len());
+        worklist.prefetch_bodies(positions.iter().copied());
+        let parents = Vec::from_iter(positions.iter().filter_map(|&position| {
+            Some(worklist.get_item(position).get_body().get_settlement()?.parent)
+        }));
+        holds.prefetch_holds(parents.iter().copied());
+        let mut sole_flags = mark_unique_ids(&parents, input.seed).into_iter();
+        let mut settlements = Vec::new();
         for &position in positions {
-            match worklist.get_item(position).get_other_body() {
-                Some(Body::Hold(hold)) => {
-                    let refusal = plan.admit_hold(worklist, position, hold, &mut deltas).err();
-                    dispositions.extend(refusal.map(|reason| (position, create_refusal(reason))));
+            let item = worklist.get_item(position);
+            let result = match item.get_other_body() {
+                Some(Body::Hold(hold)) => plan.admit_hold(item, position, hold, &mut deltas),
+                _ => {
+                    let settlement = get_settlement(worklist, position);
+                    if sole_flags.next() == Some(true)
+                        && let Some(hold) = holds.find_hold(settlement.parent)
+                        && timestamp_micros < hold.expires_at_micros
+                    {
+                        plan.admit_sole_settlement(
+                            (position, item.age),
+                            settlement,
+                            hold,
+                            &mut deltas,
+                        )
+                    } else {
+                        settlements.push((settlement.parent, position));
+                        continue;
+                    }
                 }
-                _ => settlements.push((get_settlement(worklist, position).parent, position)),
-            }
+            };
+            dispositions.extend(result.err().map(|reason| (position, create_refusal(reason))));
         }
+        plan.has_waiting_payment = free_hold_count > 0 && !plan.waiting_placements.is_empty();
         settlements.sort_unstable();
         for family in settlements.chunk_by(|left, right| left.0 == right.0) {
             let positions = family.iter().map(|entry| entry.1);
@@ -116,24 +163,45 @@ impl SettlementPlan {
 
     fn admit_hold(
         &mut self,
-        worklist: Worklist,
+        item: WorkItem,
         position: Position,
         hold: &Hold,
         deltas: &mut PlannedDeltas,
     ) -> Result<(), RefusalReason> {
-        let item = worklist.get_item(position);
-        if !hold.expiry.is_valid_at(self.timestamp_micros)
-            || OpenHold::from_hold(item.row.id, hold, self.timestamp_micros).validate().is_err()
-        {
+        let open_hold = OpenHold::from_hold(item.row.id, hold, self.timestamp_micros);
+        if !hold.expiry.is_valid_at(self.timestamp_micros) || open_hold.validate().is_err() {
             return Err(RefusalReason::InvalidExpiry);
         }
-        let (admission, first_link) = if self.placements.len() < self.free_hold_count {
-            (Admission::Reserved, deltas.add_hold((position, item.age), hold))
-        } else {
-            self.has_waiting_payment |= self.free_hold_count > 0;
-            (Admission::Waiting, 0)
-        };
-        self.placements.push(Member { position, admission, first_link });
+        if self.free_hold_count == 0 {
+            self.waiting_placements.push(position);
+            return Ok(());
+        }
+        self.free_hold_count -= 1;
+        deltas.add_hold((position, item.age), hold);
+        #[cfg(feature = "planted-bugs")]
+        let open_hold = crate::planted_bugs::inject_placed_hold(open_hold);
+        self.effects.hold_changes.push(HoldChange::Placed(open_hold));
+        let change = PreparedChange { position, amount: 0, released_amount: 0, void_link: 0 };
+        self.prepared_changes.push(change);
+        Ok(())
+    }
+
+    /// `hold` must not be due.
+    fn admit_sole_settlement(
+        &mut self,
+        payment @ (position, _): (Position, u8),
+        settlement: &Settlement,
+        hold: OpenHold,
+        deltas: &mut PlannedDeltas,
+    ) -> Result<(), RefusalReason> {
+        let mut state = hold.to_state();
+        let legs = state.plan_settlement(settlement, self.timestamp_micros)?;
+        let void_link = deltas.add_settlement(payment, &settlement.action, &state, &legs);
+        state.apply_legs(&settlement.action, &legs);
+        let change = compute_hold_change(hold, &state).expect("a commit changes its hold");
+        self.effects.hold_changes.push(change);
+        let (amount, released_amount) = (legs[0].amount, get_released_amount(&legs));
+        self.prepared_changes.push(PreparedChange { position, amount, released_amount, void_link });
         Ok(())
     }
 
@@ -166,9 +234,9 @@ impl SettlementPlan {
             let settlement = get_settlement(worklist, position);
             match reservations.admit_settlement(settlement) {
                 Ok((admission, legs)) => {
-                    let (age, mut first_link) = (worklist.get_item(position).age, 0);
+                    let (age, mut void_link) = (worklist.get_item(position).age, 0);
                     if admission == Admission::Reserved || is_release(&state, settlement) {
-                        first_link = deltas.add_settlement(
+                        void_link = deltas.add_settlement(
                             (position, age),
                             &settlement.action,
                             &state,
@@ -177,7 +245,7 @@ impl SettlementPlan {
                     } else {
                         self.has_waiting_payment = true;
                     }
-                    self.members.push(Member { position, admission, first_link });
+                    self.members.push(Member { position, admission, void_link });
                 }
                 Err(reason) => dispositions.push((position, create_refusal(reason))),
             }
@@ -185,6 +253,17 @@ impl SettlementPlan {
         let open_hold = open_hold.filter(|hold| timestamp_micros < hold.expires_at_micros);
         self.families.push(Family { state, open_hold, members: first_member..self.members.len() });
     }
+}
+
+/// Returns, for each of `ids`, whether it occurs once.
+fn mark_unique_ids(ids: &[PaymentId], seed: HashSeed) -> Vec<bool> {
+    let first_uses = find_first_uses(ids, |id| [id.0 as u64, (id.0 >> 64) as u64], seed);
+    let mut flags = vec![true; ids.len()];
+    for (index, first_use) in first_uses.into_iter().enumerate().filter(|it| it.0 != it.1 as usize)
+    {
+        (flags[index], flags[first_use as usize]) = (false, false);
+    }
+    flags
 }
 
 /// A hold that is due counts as expired, also if a backlog delays its release to a later block.

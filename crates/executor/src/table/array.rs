@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::Pod;
 use memmap2::MmapMut;
 
+const CACHE_LINE_BYTES: usize = 64;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A mapping reserves this multiple of its content, so that growth rarely copies. Pages that are
@@ -14,15 +15,30 @@ const RESERVATION_FACTOR: usize = 4;
 /// Starts loading the first cache line of `value`.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
+    prefetch_address(std::ptr::from_ref(value).cast());
+}
+
+#[inline(always)]
+fn prefetch_address(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
     // SAFETY: every x86-64 processor has SSE, and a prefetch does not change program state.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+    let _ = address;
+}
+
+/// Starts loading every cache line of `value`.
+#[inline(always)]
+pub fn prefetch_lines<T: ?Sized>(value: &T) {
+    let (start, byte_count) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES) {
+        prefetch_address(start.wrapping_add(offset));
+    }
+    prefetch_address(start.wrapping_add(byte_count.saturating_sub(1)));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,6 +107,11 @@ impl<T: Pod> LargeArray<T> {
         let content: &[u8] = bytemuck::cast_slice(self);
         mapping[start..start + content.len()].copy_from_slice(content);
         self.storage = Storage::Mapped { mapping, start, end: start + byte_count };
+    }
+
+    /// Returns the content, and the size of an element.
+    pub fn get_layout(&self) -> (&[u8], usize) {
+        (bytemuck::cast_slice(self), size_of::<T>())
     }
 
     /// Returns an upper bound on the resident memory.

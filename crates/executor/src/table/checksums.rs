@@ -40,6 +40,11 @@ impl GroupChecksums {
         self.add_term(index, compute_term(index, account).wrapping_neg());
     }
 
+    #[inline(always)]
+    pub fn prefetch_checksum(&self, index: AccountIndex) {
+        prefetch_value(&self.groups[index as usize / GROUP_ACCOUNT_COUNT]);
+    }
+
     #[inline]
     pub fn add_term(&mut self, index: AccountIndex, term: u64) {
         let checksum = &mut self.groups[index as usize / GROUP_ACCOUNT_COUNT];
@@ -74,15 +79,11 @@ impl AccountTable {
 
     /// Overlaps the cache misses of the verification of the account at `index`.
     fn prefetch_group(&self, index: AccountIndex) {
-        let group = index as usize / GROUP_ACCOUNT_COUNT;
-        prefetch_value(&self.checksums.groups[group]);
-        let start = group * GROUP_ACCOUNT_COUNT;
+        let start = index - index % GROUP_ACCOUNT_COUNT as AccountIndex;
+        let end = self.get_account_count().min(start + GROUP_ACCOUNT_COUNT as AccountIndex);
         // A cache line holds two records.
-        for index in (start..self.records.len().min(start + GROUP_ACCOUNT_COUNT)).step_by(2) {
-            prefetch_value(&self.records[index]);
-            self.periods.prefetch_account(index);
-            self.details.prefetch_account(index);
-        }
+        self.prefetch_accounts((start..end).step_by(2));
+        (start..end).step_by(4).for_each(|index| self.details.prefetch_reference(index as usize));
     }
 
     /// Call it after reading the accounts, so that it covers a corruption during the read.

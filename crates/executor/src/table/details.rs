@@ -19,9 +19,9 @@ pub struct DetailTable {
 impl DetailTable {
     pub fn new() -> Self {
         Self {
-            ceilings: LargeArray::new(PageSize::Base),
+            ceilings: LargeArray::new(PageSize::Huge),
             block_caps: LargeArray::new(PageSize::Base),
-            held_amounts: LargeArray::new(PageSize::Base),
+            held_amounts: LargeArray::new(PageSize::Huge),
             references: LargeArray::new(PageSize::Base),
         }
     }
@@ -33,11 +33,13 @@ impl DetailTable {
             + self.references.get_memory_bytes()
     }
 
+    /// See [`LargeArray::get_layout`]. Few accounts have caps per block, and those are hot.
+    pub fn list_limit_arrays(&self) -> [(&[u8], usize); 2] {
+        [self.ceilings.get_layout(), self.held_amounts.get_layout()]
+    }
+
     /// Accepts any `index`.
-    pub fn prefetch_account(&self, index: usize) {
-        self.ceilings.get(index).into_iter().for_each(prefetch_value);
-        self.block_caps.get(index).into_iter().for_each(prefetch_value);
-        self.held_amounts.get(index).into_iter().for_each(prefetch_value);
+    pub fn prefetch_reference(&self, index: usize) {
         self.references.get(index).into_iter().for_each(prefetch_value);
     }
 

@@ -10,17 +10,19 @@ mod codec;
 mod details;
 mod index;
 mod periods;
+mod prefetcher;
 mod record;
 
 use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
-pub use self::array::prefetch_value;
 use self::array::{LargeArray, PageSize};
+pub use self::array::{prefetch_lines, prefetch_value};
 use self::checksums::{GroupChecksums, weigh_counters};
 pub use self::codec::{decode_signed, encode_signed};
 use self::details::DetailTable;
 use self::index::HashIndex;
 use self::periods::PeriodTable;
+use self::prefetcher::DetailPrefetcher;
 use self::record::{HAS_HELD, HAS_PERIODS};
 pub use self::record::{MAX_USAGE_COUNT, Record};
 use crate::counter_changes::CounterChange;
@@ -31,6 +33,9 @@ pub type AccountIndex = u32;
 
 /// How many elements ahead a loop prefetches, to overlap its cache misses.
 const PREFETCH_DISTANCE: usize = 64;
+
+/// This many accounts stay in the second-level cache between two loops over them.
+pub const CACHED_ACCOUNT_COUNT: usize = 512;
 
 pub struct AccountTable {
     records: LargeArray<Record>,
@@ -60,6 +65,11 @@ impl FoundAccount<'_> {
     }
 
     #[inline(always)]
+    pub fn get_held(&self) -> u64 {
+        self.record.get_held(self.details, self.index as usize)
+    }
+
+    #[inline(always)]
     pub fn to_account(&self) -> Account {
         self.record.to_account(self.details, self.periods, self.index as usize)
     }
@@ -70,7 +80,7 @@ pub struct Lookup<'a> {
     records: &'a mut [Record],
     details: &'a DetailTable,
     periods: &'a PeriodTable,
-    has_periods: bool,
+    prefetcher: DetailPrefetcher<'a>,
     index: &'a HashIndex,
     guesses: Vec<AccountIndex>,
 }
@@ -79,12 +89,10 @@ impl Lookup<'_> {
     /// `id` is the one at `position` of the list.
     #[inline(always)]
     pub fn find_account(&mut self, position: usize, id: AccountId) -> Option<FoundAccount<'_>> {
-        let index = resolve_guess(self.records, self.index, id, &self.guesses, position)?;
-        if self.has_periods
-            && let Some(&guess) = self.guesses.get(position + PREFETCH_DISTANCE)
-        {
-            self.periods.prefetch_account(guess as usize);
+        if let Some(&guess) = self.guesses.get(position + PREFETCH_DISTANCE) {
+            self.prefetcher.prefetch_account(guess);
         }
+        let index = resolve_guess(self.records, self.index, id, &self.guesses, position)?;
         Some(FoundAccount {
             index,
             record: &mut self.records[index as usize],
@@ -138,8 +146,13 @@ impl AccountTable {
     }
 
     #[inline]
-    pub fn prefetch_record(&self, index: AccountIndex) {
-        prefetch_value(&self.records[index as usize]);
+    pub fn prefetch_accounts(&self, indices: impl Iterator<Item = AccountIndex>) {
+        let prefetcher = DetailPrefetcher::new(&self.details, &self.periods);
+        for index in indices {
+            prefetch_value(&self.records[index as usize]);
+            prefetcher.prefetch_account(index);
+            self.checksums.prefetch_checksum(index);
+        }
     }
 
     #[inline]
@@ -163,10 +176,12 @@ impl AccountTable {
     pub fn start_lookup(&mut self, ids: impl Iterator<Item = AccountId>) -> Lookup<'_> {
         let guesses = self.index.guess_indices(ids);
         let (records, details) = (&mut *self.records, &self.details);
-        let first_guesses = guesses.iter().take(PREFETCH_DISTANCE);
-        first_guesses.filter_map(|&guess| records.get(guess as usize)).for_each(prefetch_value);
-        let (periods, has_periods) = (&self.periods, !self.periods.is_empty());
-        Lookup { records, details, periods, has_periods, index: &self.index, guesses }
+        let (periods, prefetcher) = (&self.periods, DetailPrefetcher::new(details, &self.periods));
+        for &guess in guesses.iter().take(PREFETCH_DISTANCE) {
+            records.get(guess as usize).into_iter().for_each(prefetch_value);
+            prefetcher.prefetch_account(guess);
+        }
+        Lookup { records, details, periods, prefetcher, index: &self.index, guesses }
     }
 
     /// Calls `visit` with each item and the record that it names, with overlapping cache misses.
@@ -177,15 +192,17 @@ impl AccountTable {
         get_index: impl Fn(&T) -> AccountIndex,
         mut visit: impl FnMut(&T, FoundAccount),
     ) {
-        let (records, details) = (&mut *self.records, &self.details);
-        let (periods, has_periods) = (&self.periods, !self.periods.is_empty());
+        let (records, details, periods) = (&mut *self.records, &self.details, &self.periods);
+        let (prefetcher, checksums) = (DetailPrefetcher::new(details, periods), &self.checksums);
+        let prefetch_item = |item, records: &[Record]| {
+            prefetch_value(&records[get_index(item) as usize]);
+            prefetcher.prefetch_account(get_index(item));
+            checksums.prefetch_checksum(get_index(item));
+        };
+        items.iter().take(PREFETCH_DISTANCE).for_each(|item| prefetch_item(item, records));
         for (position, item) in items.iter().enumerate() {
             if let Some(later_item) = items.get(position + PREFETCH_DISTANCE) {
-                let later_index = get_index(later_item) as usize;
-                prefetch_value(&records[later_index]);
-                if has_periods {
-                    periods.prefetch_account(later_index);
-                }
+                prefetch_item(later_item, records);
             }
             let index = get_index(item);
             let record = &mut records[index as usize];
@@ -222,14 +239,11 @@ impl AccountTable {
         account.limits
     }
 
-    /// Returns a checksum of the new counters, which does not depend on the order of `changes`.
+    /// Returns a checksum of the new counters, which does not depend on the order of `changes`. It
+    /// does not prefetch.
     pub fn apply_counter_changes(&mut self, changes: &[CounterChange]) -> u64 {
         let mut checksum = 0u64;
-        for (position, change) in changes.iter().enumerate() {
-            if let Some(later_change) = changes.get(position + PREFETCH_DISTANCE) {
-                self.periods.prefetch_account(later_change.account_index as usize);
-                self.prefetch_record(later_change.account_index);
-            }
+        for change in changes {
             let (account_index, index) = (change.account_index, change.account_index as usize);
             let record = &mut self.records[index];
             let old = record.get_counters(&self.details, &self.periods, index);

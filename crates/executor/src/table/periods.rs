@@ -8,7 +8,7 @@
 use bytemuck::{Pod, Zeroable};
 use mergeledger_types::{PERIOD_CAP_COUNT, PeriodLimits, PeriodUsage};
 
-use super::array::{LargeArray, PageSize, prefetch_value};
+use super::array::{LargeArray, PageSize};
 use super::details::get_or_append;
 
 /// Shifted left by the index of a cap.
@@ -81,13 +81,10 @@ impl PeriodTable {
         self.records.is_empty()
     }
 
-    /// Accepts any `index`. Inlining would slow the loops of tables without period limits.
-    #[inline(never)]
-    pub fn prefetch_account(&self, index: usize) {
-        self.records.get(index).into_iter().for_each(prefetch_value);
-        for counters in &self.later_counters {
-            counters.get(index).into_iter().for_each(prefetch_value);
-        }
+    /// See [`LargeArray::get_layout`].
+    pub fn list_limit_arrays(&self) -> [(&[u8], usize); 5] {
+        let [first, second, third] = self.later_counters.each_ref().map(LargeArray::get_layout);
+        [self.records.get_layout(), first, second, third, self.credit_counts.get_layout()]
     }
 
     /// Returns whether the account's limits or usage differ from the defaults.

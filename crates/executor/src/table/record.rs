@@ -59,6 +59,11 @@ impl Record {
     }
 
     #[inline]
+    pub fn are_debits_frozen(&self) -> bool {
+        self.has_any_flag(DEBITS_FROZEN)
+    }
+
+    #[inline]
     pub fn set_flag(&mut self, flag: u32, is_set: bool) {
         self.state = self.state & !flag | if is_set { flag } else { 0 };
     }
@@ -116,6 +121,11 @@ impl Record {
     }
 
     #[inline(always)]
+    pub fn get_held(&self, details: &DetailTable, index: usize) -> u64 {
+        if self.has_any_flag(HAS_HELD) { details.held_amounts[index] } else { 0 }
+    }
+
+    #[inline(always)]
     pub fn get_counters(
         &self,
         details: &DetailTable,
@@ -123,7 +133,7 @@ impl Record {
         index: usize,
     ) -> Counters {
         Counters {
-            held: if self.has_any_flag(HAS_HELD) { details.held_amounts[index] } else { 0 },
+            held: self.get_held(details, index),
             period_usage: if self.has_periods() {
                 periods.get_usage(index)
             } else {

@@ -28,7 +28,9 @@ impl Shard {
         let Some(state) = state.filter(|it| it.ledger.get_block() >= block) else {
             return Vec::new();
         };
-        ids.iter().copied().filter(|&id| state.ledger.find_open_hold(id).is_some()).collect()
+        let mut ids = ids.to_vec();
+        state.ledger.retain_holds(&mut ids, true);
+        ids
     }
 
     /// Returns the records that make the parent states of the next block exact. Those of its
@@ -39,8 +41,9 @@ impl Shard {
         operations: &OperationTable,
         checked_block: BlockNumber,
     ) -> Result<Vec<StoredOperation>, StorageError> {
-        let parents = ledger.list_settlements(operations).map(|settlement| settlement.parent);
-        let ids = list_parent_lookup_ids(parents.filter(|&id| ledger.find_open_hold(id).is_none()));
+        let mut parents = Vec::from_iter(ledger.list_settlements(operations).map(|it| it.parent));
+        ledger.retain_holds(&mut parents, false);
+        let ids = list_parent_lookup_ids(parents);
         #[cfg(feature = "planted-bugs")]
         let ids = if is_planted(PlantedBug::ParentStateOmitsIdWindow) { Vec::new() } else { ids };
         if ids.is_empty() {
