@@ -117,16 +117,19 @@ pub fn target_renewals<'a>(
 /// Checks, after a block's last releases, that the requesters stayed within their grants and held funds.
 pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(), DecodeError> {
     owner.prefetch_accounts(table, &owner.checked_usage_indices);
-    let is_valid = owner.checked_usage_indices.iter().all(|&usage_index| {
+    for &usage_index in &owner.checked_usage_indices {
         let (account, used_amounts) = owner.get_usage(table, usage_index);
-        Side::ALL
-            .map(|side| used_amounts.compute_unused_allowances(&account, side))
-            .as_flattened()
-            .iter()
-            .all(|&amount| amount >= 0)
-            && used_amounts.are_settlements_valid(&account)
-    });
-    is_valid.then_some(()).ok_or(EXCEEDED_ALLOWANCE)
+        if !used_amounts.are_settlements_valid(&account) {
+            let message = format!("{used_amounts:?} is invalid for {account:?}");
+            return Err(DecodeError::InvalidValue(message.into()));
+        }
+        for side in Side::ALL {
+            if used_amounts.compute_unused_allowances(&account, side).iter().any(|&it| it < 0) {
+                return Err(EXCEEDED_ALLOWANCE);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Divides one account at a time, and reuses its buffers.
