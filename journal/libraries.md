@@ -10,7 +10,7 @@ TypeScript and Python needed the same merging, with retries that never report a 
 | When is a batch sent? | After 1 ms per batch in flight | A fixed delay slows a lone call. A limit on requests in flight makes every call wait for a paused gateway's timeout. This rule keeps about 20 requests in flight at 200 ms, and about 250 after 30 s without replies. |
 | Who gets a 403 of a merged request? | Bisection finds the rows | It needs nothing of the gateway, and also handles a proxy's 413 and a lookup's 400. Its cost is up to two requests per row when every row is forbidden. |
 | How do the Python clients share logic? | Coroutines over a backend. The blocking backend never suspends, so `Client` runs each with one `send` | A loop in a background thread would not survive `fork`. Generators of effects lose the types of the methods. |
-| Which HTTP version? | HTTP/2 where TLS negotiates it, in Go and TypeScript | With 20 requests in flight, multiplexing saves little. Prior knowledge would fail behind a plain proxy on loopback. aiohttp and urllib3 have no HTTP/2. |
+| Which HTTP version? | HTTP/2 where TLS negotiates it, in Go only | With 20 requests in flight, multiplexing saves little. Prior knowledge would fail behind a plain proxy on loopback. aiohttp and urllib3 have no HTTP/2. TypeScript had it in 6f6b4713, but the source of undici 7 shows that it multiplexes no POST, and destroys the requests in flight at a GOAWAY, which a rolling restart sends. |
 | What does `derive_id` hash? | `TIME:KEY` as text, with SHA-256 | Text is easy in a shell or in SQL. Times below 10^11 are errors, because a service that passed seconds would pay a second time. |
 | How does npm install from git? | A second `package.json` at the root | npm 11 ignored `#path:clients/typescript`, and failed on the root. |
 

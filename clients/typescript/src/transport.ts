@@ -39,7 +39,6 @@ export class Transport {
   newestBlock = 0;
   readonly #urls: URL[];
   readonly #pools: Pool[];
-  readonly #connect: buildConnector.connector;
   readonly #headers: Record<string, string>;
   #urlIndex: number;
   #isClosed = false;
@@ -53,13 +52,13 @@ export class Transport {
     if (urls.length === 0) throw new RangeError("urls must have at least one entry");
     if (!/^[ -~]*$/.test(token.trim()))
       throw new RangeError("token must consist of printable ASCII characters");
-    const connect = buildConnector({ ca, allowH2: true, timeout: attemptTimeoutMs });
-    this.#connect = (options, callback) =>
-      connect(options, (error, socket) =>
+    const openSocket = buildConnector({ ca, allowH2: false, timeout: attemptTimeoutMs });
+    const connect: buildConnector.connector = (options, callback) =>
+      openSocket(options, (error, socket) =>
         error ? callback(new ConnectError(error), null) : callback(null, socket),
       );
     this.#urls = urls.map(parseUrl);
-    this.#pools = this.#urls.map((url) => this.#createPool(url));
+    this.#pools = this.#urls.map((url) => new Pool(url.origin, { connect, connections: 256 }));
     this.#urlIndex = Math.floor(Math.random() * urls.length);
     this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
   }
@@ -113,31 +112,16 @@ export class Transport {
   }
 
   async #sendAttempt(index: number, { path, body, deadline, waitMs = 0 }: Request<never>) {
-    const [url, pool] = [this.#urls[index], this.#pools[index]];
     const timeoutMs = Math.min(this.attemptTimeoutMs + waitMs, deadline - performance.now());
-    const signal = AbortSignal.timeout(Math.max(0, Math.ceil(timeoutMs)));
-    try {
-      const response = await pool.request({
-        method: body === undefined ? "GET" : "POST",
-        path: url.pathname.replace(/\/+$/, "") + path,
-        headers: this.#headers,
-        body,
-        signal,
-      });
-      const retryAfterSeconds = Number(response.headers["retry-after"]) || 0;
-      return { status: response.statusCode, retryAfterSeconds, text: await response.body.text() };
-    } catch (error) {
-      // A timeout ends only a stream of HTTP/2, so a dead connection would stay in the pool.
-      if (signal.aborted && this.#pools[index] === pool && !this.#isClosed) {
-        this.#pools[index] = this.#createPool(url);
-        pool.close(() => {});
-      }
-      throw error;
-    }
-  }
-
-  #createPool(url: URL): Pool {
-    return new Pool(url.origin, { connect: this.#connect, allowH2: true, connections: 256 });
+    const response = await this.#pools[index].request({
+      method: body === undefined ? "GET" : "POST",
+      path: this.#urls[index].pathname.replace(/\/+$/, "") + path,
+      headers: this.#headers,
+      body,
+      signal: AbortSignal.timeout(Math.max(0, Math.ceil(timeoutMs))),
+    });
+    const retryAfterSeconds = Number(response.headers["retry-after"]) || 0;
+    return { status: response.statusCode, retryAfterSeconds, text: await response.body.text() };
   }
 
   #decodeReply(status: number, text: string): object {

@@ -1,0 +1,65 @@
+// The behavior that only Go has. clients/conformance tests the rest.
+package mergeledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+// createClient returns a client whose server calls beforeReply, and then commits every operation.
+func createClient(t *testing.T, beforeReply func()) *Client {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var batch struct{ Operations []Result }
+		if err := json.NewDecoder(request.Body).Decode(&batch); err != nil {
+			t.Error(err)
+		}
+		for index := range batch.Operations {
+			batch.Operations[index].Status = Committed
+		}
+		beforeReply()
+		json.NewEncoder(writer).Encode(map[string]any{"results": batch.Operations})
+	}))
+	t.Cleanup(server.Close)
+	client, err := NewClient(Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
+
+func TestContextThatEndsDuringSubmitGivesUnknown(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	hasReturned := make(chan struct{})
+	defer close(hasReturned)
+	client := createClient(t, func() { cancel(); <-hasReturned })
+	if result, err := client.Submit(ctx, Cancel{ID: "a"}); result.ID != "a" || result.Status != Unknown || err != nil {
+		t.Fatalf("got %+v and %v, expected Unknown and no error", result, err)
+	}
+}
+
+func TestEndedContextSendsNothing(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	client := createClient(t, func() { t.Error("the server got a request") })
+	if result, err := client.Submit(ctx, Cancel{ID: "a"}); result.Status != Invalid || !errors.Is(err, context.Canceled) {
+		t.Fatalf("got %+v and %v, expected Invalid and context.Canceled", result, err)
+	}
+}
+
+func TestInvalidUTF8FailsAlone(t *testing.T) {
+	ids, expected := []string{"a\xff", "a\ufffd", `a\ufffd`, "a\\\xff"}, []Status{Invalid, Committed, Committed, Invalid}
+	var operations []Operation
+	for _, id := range ids {
+		operations = append(operations, Cancel{ID: id})
+	}
+	results, err := createClient(t, func() {}).SubmitBatch(t.Context(), operations)
+	for index, id := range ids {
+		if results[index].ID != id || results[index].Status != expected[index] || err != nil {
+			t.Errorf("ID %q got %+v and %v, expected %s", id, results[index], err, expected[index])
+		}
+	}
+}
