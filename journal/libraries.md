@@ -35,5 +35,5 @@ time scans the stacks of 100,000 goroutines. TypeScript met its target without t
 
 ## Integrations
 
-The nine reproductions of failures with ordinary infrastructure pass on f3d3e58f: reports-9, 10, 12 to 15 and 17 to 19.
+The nine reproductions of failures with ordinary infrastructure all fail on 29d8d292, and pass on f3d3e58f: reports-9, 10, 12 to 15 and 17 to 19.
 They cover nginx, a rolling restart of gateways, S3 variants, signals, and a Java client from openapi-generator.
