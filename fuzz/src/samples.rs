@@ -94,7 +94,8 @@ pub fn create_requests() -> Vec<Request> {
         },
     ];
     let record = NodeRecord { id: NodeId(4), row: 0, address: "d".into(), accepts_replicas: true };
-    let token = TokenRecord { name: "a".into(), role: Role::Pay, secret_hash: [0; 32] };
+    let token =
+        TokenRecord { name: "a".into(), role: Role::Pay, secret_hash: [0; 32], scope: None };
     let commands = [
         AdminCommand::CreateToken(token),
         AdminCommand::RevokeToken { name: "a".into() },

@@ -112,6 +112,7 @@ mod tests {
             origin: parent.map(create_origin),
             earlier_gaps: Vec::new(),
             assets: Vec::new(),
+            audit_log: Default::default(),
             positions: vec![ArchivePosition { block: BlockNumber(block), ..Default::default() }],
             inherited: Vec::new(),
             checkpoints: None,

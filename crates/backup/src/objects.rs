@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::ensure;
 use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, CheckpointId, InheritedHistory};
+use mergeledger_protocol::audit_log::AuditLog;
 use mergeledger_protocol::backup::Origin;
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
@@ -34,7 +35,7 @@ impl CorruptObject {
     }
 }
 
-/// Everything that a new cluster needs besides history and checkpoints. It holds no credential.
+/// Everything that a new cluster needs besides history and checkpoints. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestorePoint {
     /// The first component of the objects' names. It equals `lineage`, except in an offline backup.
@@ -45,6 +46,8 @@ pub struct RestorePoint {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_gaps: Vec<Range<BlockNumber>>,
     pub assets: Vec<Asset>,
+    #[serde(default, skip_serializing_if = "AuditLog::is_empty")]
+    pub audit_log: AuditLog,
     /// Indexed by shard.
     pub positions: Vec<ArchivePosition>,
     pub inherited: Vec<InheritedHistory>,
@@ -98,6 +101,7 @@ impl RestorePoint {
             origin: config.origin,
             earlier_gaps: config.earlier_gaps.clone(),
             assets: config.assets.clone(),
+            audit_log: config.audit_log.clone(),
             positions,
             inherited: Vec::new(),
             checkpoints: None,

@@ -194,6 +194,7 @@ pub fn plan_restore(
         origin,
         origin_details: Some(origin_details),
         assets: point.assets.clone(),
+        audit_log: point.audit_log.clone(),
         archive: archive_state,
         plan: plan.into(),
     })

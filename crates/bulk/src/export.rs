@@ -11,7 +11,9 @@ use futures_util::{Stream, TryStreamExt, stream};
 use mergeledger_client::{AccountScan, Client, ClientError, Consistency, PaymentFeed};
 use mergeledger_schema::response::{AccountResponse, PaymentResponse};
 use mergeledger_schema::{Decimal, escape_controls, escape_formula};
-use mergeledger_types::{Account, AccountId, BlockNumber, DecidedBlock, Lineage, Partition};
+use mergeledger_types::{
+    Account, AccountId, ActorId, Actors, BlockNumber, DecidedBlock, Lineage, Partition,
+};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -29,7 +31,7 @@ const PAYMENT_COLUMNS: &str =
     "id,kind,from,to,amount,asset,status,block,reason,account,code,reference,timestamp";
 /// They follow the columns of release 0.4.0.
 const ADDED_PAYMENT_COLUMNS: &str =
-    "settlement_type,settled_payment_id,released_amount,expires_at,memo";
+    "settlement_type,settled_payment_id,released_amount,expires_at,memo,actor";
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// The least time before a chunk without rows, which only advances `last_block`.
@@ -103,7 +105,10 @@ pub fn export_payments(
     let feed = client.export_payments(first_block, last_block).with_partition(partition);
     let feed = feed.with_accounts(accounts);
     let batches = stream::unfold(feed, move |mut feed| async move {
-        let result = read_chunk_blocks(&mut feed).await.transpose()?;
+        let result = match read_chunk_blocks(&mut feed).await.transpose()? {
+            Ok(blocks) => Ok((fetch_actors(client, &blocks).await, blocks)),
+            Err(error) => Err(error),
+        };
         let block = feed.get_next_block();
         let is_unreadable = is_following
             && matches!(result, Err(ClientError::Timeout))
@@ -111,13 +116,28 @@ pub fn export_payments(
         let result = if is_unreadable {
             Err(BulkError::UnreadableBlock(block))
         } else {
-            result.map(|blocks| (blocks, block.saturating_sub(1))).map_err(Into::into)
+            result
+                .and_then(|(actors, blocks)| Ok((blocks, block.saturating_sub(1), actors?)))
+                .map_err(Into::into)
         };
         Some((result, feed))
     });
-    encode_in_parallel(batches, move |(blocks, last_block)| {
-        encode_blocks(&blocks, last_block, &account_set, restore, format)
+    encode_in_parallel(batches, move |(blocks, last_block, actors)| {
+        encode_blocks((&blocks, &actors), last_block, &account_set, restore, format)
     })
+}
+
+/// Repeats after a timeout, because the feed has already passed `blocks`.
+async fn fetch_actors(client: &Client, blocks: &[DecidedBlock]) -> Result<Actors, ClientError> {
+    let tables = blocks.iter().map(|block| &block.operations);
+    let max_id: Option<ActorId> =
+        tables.flat_map(|table| (0..table.len()).map(|index| table.get_actor(index))).max();
+    loop {
+        match client.find_actors(max_id).await {
+            Err(ClientError::Timeout) => {}
+            result => return result,
+        }
+    }
 }
 
 /// Returns no block if the feed has only advanced over empty ones for `EMPTY_CHUNK_INTERVAL`.
@@ -156,7 +176,7 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
     if let Ok(BlockField { block }) = serde_json::from_slice(line) {
         return Some((Format::JsonLines, BlockNumber(block)));
     }
-    // Only the last field of a row can have quotes.
+    // Only the last two fields of a row can have quotes.
     let mut fields = PAYMENT_COLUMNS.split(',').zip(str::from_utf8(line).ok()?.split(','));
     let (_, block) = fields.find(|&(column, _)| column == "block")?;
     Some((Format::Csv, block.parse().ok()?))
@@ -170,7 +190,7 @@ pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
         Some(fields)
     };
     left == right
-        || left.strip_suffix(b",,,,,\n").is_some_and(|row| right.strip_suffix(b"\n") == Some(row))
+        || left.strip_suffix(b",,,,,,\n").is_some_and(|row| right.strip_suffix(b"\n") == Some(row))
         || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
 }
 
@@ -187,7 +207,7 @@ pub(crate) fn encode_in_parallel<T: Send + 'static>(
 }
 
 fn encode_blocks(
-    blocks: &[DecidedBlock],
+    (blocks, actors): (&[DecidedBlock], &Actors),
     last_block: BlockNumber,
     accounts: &HashSet<AccountId>,
     restore: Option<(Lineage, BlockNumber)>,
@@ -198,7 +218,8 @@ fn encode_blocks(
     for block in blocks {
         let timestamp = mergeledger_schema::format_timestamp(block.timestamp_micros);
         for index in 0..block.operations.len() {
-            let mut payment = PaymentResponse::new(None, &block.get_stored_operation(index));
+            let mut payment =
+                PaymentResponse::new(None, &block.get_stored_operation(index)).with_actor(actors);
             let omitted_leg_count = remove_other_legs(&mut payment, accounts);
             // Only another leg of this settlement's parent names one of `accounts`.
             if omitted_leg_count.is_some() && payment.legs.is_empty() {
@@ -269,6 +290,7 @@ struct PaymentRow<'a> {
     expires_at: Option<&'a str>,
     /// Has no line break, because a resumed export takes each line for a row.
     memo: Option<Cow<'a, str>>,
+    actor: Option<Cow<'a, str>>,
 }
 
 /// Encodes one row per leg.
@@ -298,6 +320,7 @@ fn encode_csv_rows(
         released_amount: payment.released_amount,
         expires_at: payment.expires_at.as_deref(),
         memo: payment.memo.as_deref().map(escape_controls).map(escape_formula),
+        actor: payment.actor.as_deref().map(escape_controls).map(escape_formula),
     };
     if payment.legs.is_empty() {
         encoder.encode_row(&row);

@@ -15,6 +15,7 @@ mod local_cluster;
 mod logging;
 mod options;
 mod output;
+mod scope;
 mod stop_signal;
 mod submission;
 

@@ -57,11 +57,7 @@ pub async fn submit_operation(
             (status, format_outcome(outcome) + note)
         }
         SubmitResult::Invalid(error) => (ExitStatus::Usage, format!("invalid: {error}")),
-        SubmitResult::Forbidden { required_role } => {
-            bail!(
-                "this operation needs a profile with the role {required_role}; nothing was applied"
-            )
-        }
+        SubmitResult::Forbidden(denial) => bail!("this operation {denial}; nothing was applied"),
         SubmitResult::Unknown => {
             let advice = "repeat the command with this --id, or run `mergeledger payment cancel`";
             let cause = unknown_cause.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();

@@ -237,7 +237,8 @@ impl IndexClient {
             merge_pages(pages, page, |row| row.position).map_err(IndexRejection::BlocksLost)?;
         let ids: Vec<_> = rows.iter().map(|row| row.payment_id).collect();
         let last_block = rows.iter().map(|row| row.position.block).max().unwrap_or_default();
-        let payments = self.client.find_payments(&ids, Consistency::AtLeast(last_block)).await?;
+        let payments =
+            self.client.find_ledger_payments(&ids, Consistency::AtLeast(last_block)).await?;
         let payments = std::iter::zip(payments, rows)
             .map(|(stored, row)| Some((stored?, row.timestamp_micros)));
         let rows = payments.collect::<Option<_>>().ok_or(ClientError::UnexpectedResponse)?;

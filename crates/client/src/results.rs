@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{Account, BlockNumber, InvalidOperation, Outcome, PaymentId, Role};
+use mergeledger_types::{Account, BlockNumber, Denial, InvalidOperation, Outcome, PaymentId};
 
 use crate::ClientError;
 
@@ -17,7 +17,7 @@ pub enum SubmitResult {
     /// Not sent; nothing is stored.
     Invalid(InvalidOperation),
     /// Not executed; nothing is stored.
-    Forbidden { required_role: Role },
+    Forbidden(Denial),
     /// The operation may or may not commit. Resend it or cancel it to get its outcome.
     /// [`BatchResult::get_unknown_cause`] says why it has none.
     Unknown,
@@ -59,8 +59,8 @@ impl BatchResult {
         self.unknown_cause.as_ref()
     }
 
-    /// Returns the stored ID of operation `index`, if that repeats a settlement of release 0.3.0 or
-    /// 0.4.0. Any other operation is stored under its own ID.
+    /// Returns the stored ID of operation `index`, if that is a settlement in a namespace, or repeats
+    /// one of release 0.3.0 or 0.4.0. Any other operation is found under its own ID.
     pub fn find_legacy_id(&self, index: usize) -> Option<PaymentId> {
         self.legacy_ids.get(&(index as u32)).copied()
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
-    AccountOpening, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount,
+    AccountOpening, Actors, AssetId, Body, OperationTable, Refusal, RefusalReason, ShardCount,
     StoredOperation, iter_postings,
 };
 
@@ -41,6 +41,7 @@ pub struct StagedBlock {
     planned_positions: Vec<Position>,
     has_expiry_trigger: bool,
     max_open_hold_count: u32,
+    actors: Actors,
     /// Absent if the shard has no hold, settlement or expiry trigger.
     settlement_plan: Option<SettlementPlan>,
     settlement_round: SettlementRound,
@@ -101,6 +102,7 @@ impl StagedBlock {
                 planned_positions,
                 has_expiry_trigger: input.has_expiry_trigger,
                 max_open_hold_count: input.max_open_hold_count,
+                actors: input.actors,
                 settlement_plan: None,
                 settlement_round: SettlementRound::default(),
                 requester,
@@ -172,6 +174,7 @@ impl StagedBlock {
             holds: &state.holds,
             timestamp_micros: self.decisions.timestamp_micros,
             max_open_hold_count: self.max_open_hold_count,
+            actors: &self.actors,
             shard_count,
             seed: options.seed,
             find_parent_state,

@@ -67,7 +67,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use mergeledger_protocol::{client::OperationResult, rules::RulesVersion, status::HotAccount};
 use mergeledger_types::{
-    AssetId, BlockNumber, DecidedBlock, OperationTable, Outcome, PaymentId, StoredOperation,
+    Actors, AssetId, BlockNumber, DecidedBlock, OperationTable, Outcome, PaymentId, StoredOperation,
 };
 
 pub use deduplication::compute_repeat_result;
@@ -114,6 +114,8 @@ pub struct BlockInput {
     pub cap_window: Option<u64>,
     /// The assets registered as of this block, sorted.
     pub assets: Arc<[AssetId]>,
+    /// Has the actors of `operations`, and of the deferred ones.
+    pub actors: Actors,
     /// The cut's batches in order, validated at ingest. IDs may repeat.
     pub operations: OperationTable,
     /// The history record of each index of `operations` whose ID an earlier block decided, sorted.

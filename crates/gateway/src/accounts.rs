@@ -82,19 +82,22 @@ pub(crate) async fn update_account(
 )]
 pub(crate) async fn get_account(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<String>, PathRejection>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Json<AccountResponse>, Problem> {
     let id = parse_account_field("id", &path?)?;
-    read_account(&gateway, id, consistency).await.map(Json)
+    read_account(&gateway, &caller, id, consistency).await.map(Json)
 }
 
 pub(crate) async fn read_account(
     gateway: &SharedGateway,
+    caller: &Caller,
     id: AccountId,
     consistency: Consistency,
 ) -> Result<AccountResponse, Problem> {
     let mut answer = gateway.client.read_accounts(&[id], consistency).await?;
+    caller.hide_accounts(&[id], &mut answer.accounts);
     match answer.accounts.pop().flatten() {
         Some(account) => Ok(AccountResponse::new(&account, answer.block)),
         None => {
@@ -123,6 +126,7 @@ pub(crate) struct ListParameters {
 )]
 pub(crate) async fn list_accounts(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     query: Result<Query<ListParameters>, QueryRejection>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Response, Problem> {
@@ -132,7 +136,8 @@ pub(crate) async fn list_accounts(
     }
     let ids = query.ids.split(',').map(|text| parse_account_field("ids", text));
     let ids = ids.collect::<Result<Vec<_>, _>>()?;
-    let answer = gateway.client.read_accounts(&ids, consistency).await?;
+    let mut answer = gateway.client.read_accounts(&ids, consistency).await?;
+    caller.hide_accounts(&ids, &mut answer.accounts);
     gateway.list_budget.create_response(AccountListResponse::new(
         &ids,
         &answer.accounts,

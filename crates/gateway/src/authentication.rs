@@ -1,10 +1,10 @@
-//! Maps a bearer token to a role.
+//! Maps a bearer token to a scope.
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use mergeledger_types::{AuthenticationHook, Role};
+use mergeledger_types::{Action, Actions, AuthenticationHook, Denial, Scope};
 
 use crate::body::discard_body;
 use crate::lookups::is_read_request;
@@ -12,18 +12,18 @@ use crate::problem::Problem;
 use crate::token_cache::{Caller, TokenCache};
 use crate::{SharedGateway, token::hash_secret};
 
-/// Rejects the request, or adds its [`Caller`] as an extension. Every role may read, and the role
-/// read may do nothing else, so it cannot occupy the memory for the bodies of writes.
+/// Rejects the request, or adds its [`Caller`] as an extension. A token that may only read
+/// cannot occupy the memory for the bodies of writes.
 pub(crate) async fn authenticate_request(
     State(gateway): State<SharedGateway>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let is_read = is_read_request(&request);
-    let required_role = if is_read { Role::Read } else { Role::Pay };
+
     let caller = find_caller(&gateway.tokens, request.headers()).await;
-    let caller = caller
-        .and_then(|caller| require_role(caller.role, required_role, "a write").map(|()| caller));
+    let caller =
+        caller.and_then(|caller| check_method(caller.get_scope(), is_read).map(|()| caller));
     let result = caller.as_ref().map_or_else(Problem::get_code, |_| "accepted");
     gateway.metrics.record_authentication(result);
     match caller {
@@ -86,18 +86,24 @@ pub(crate) async fn verify_token(
 }
 
 fn create_invalid_token_problem() -> Problem {
-    create_problem("invalid_token", "the token is unknown or revoked")
+    create_problem("invalid_token", "the token is unknown, revoked or expired")
 }
 
 fn create_problem(code: &'static str, detail: &str) -> Problem {
     Problem::new(StatusCode::UNAUTHORIZED, code, detail)
 }
 
-pub(crate) fn require_role(role: Role, required_role: Role, action: &str) -> Result<(), Problem> {
-    if role >= required_role {
-        return Ok(());
+fn check_method(scope: &Scope, is_read: bool) -> Result<(), Problem> {
+    if is_read {
+        scope.check_action(Action::Read).map_err(|denial| create_denial_problem("a read", denial))
+    } else if scope.actions == Actions::from(Action::Read) {
+        let detail = "a write needs the role pay or its action, but the token may only read";
+        Err(Problem::new(StatusCode::FORBIDDEN, "forbidden", detail))
+    } else {
+        Ok(())
     }
-    let detail =
-        format!("{action} needs the role {required_role}, but the token has the role {role}");
-    Err(Problem::new(StatusCode::FORBIDDEN, "forbidden", detail))
+}
+
+pub(crate) fn create_denial_problem(subject: &str, denial: Denial) -> Problem {
+    Problem::new(StatusCode::FORBIDDEN, denial.get_code(), format!("{subject} {denial}"))
 }

@@ -5,10 +5,10 @@ use axum::response::Response;
 use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{Envelope, ValidTransfer};
 use mergeledger_schema::response::ResultResponse;
-use mergeledger_types::{Operation, OperationTable, PaymentId, Role};
+use mergeledger_types::{Operation, OperationTable, PaymentId, Scope};
 use utoipa::ToSchema;
 
-use crate::authentication::require_role;
+use crate::authentication::create_denial_problem;
 use crate::batch_body::{BatchRequest, parse_request};
 use crate::body::RequestText;
 use crate::body_budget::MemoryPermit;
@@ -39,7 +39,7 @@ struct BatchResponse {
 
 /// Submit a batch of operations
 ///
-/// Each operation succeeds or fails by itself. If one needs a role that the token lacks, the whole
+/// Each operation succeeds or fails by itself. If one is outside the token's scope, the whole
 /// request gets 403 and nothing is submitted.
 #[utoipa::path(
     post,
@@ -54,9 +54,10 @@ pub(crate) async fn submit_operations(
     RequestText { text, mut memory_permit }: RequestText<MAX_BATCH_BODY_BYTES>,
 ) -> Result<Response, Problem> {
     let is_large = text.len() > MAX_INLINE_BODY_BYTES;
+    let client = caller.client.clone();
     let convert_text = move || {
         let mut memory = BatchMemory { permit: &mut memory_permit, body_bytes: text.len() };
-        let batch = parse_operations(&parse_request(&text)?, caller.role, &mut memory);
+        let batch = parse_operations(&parse_request(&text)?, client.get_scope(), &mut memory);
         batch.map(|batch| (batch, memory_permit))
     };
     let ((operations, entries), mut permit) = run_conversion(is_large, convert_text).await?;
@@ -110,7 +111,7 @@ impl BatchMemory<'_> {
 
 fn parse_operations(
     request: &BatchRequest<'_>,
-    role: Role,
+    scope: &Scope,
     memory: &mut BatchMemory,
 ) -> Result<(OperationTable, Vec<Entry>), Problem> {
     memory.reserve_bytes(request.operations.len() * OPERATION_BYTES)?;
@@ -120,10 +121,9 @@ fn parse_operations(
     for (index, json) in request.operations.iter().enumerate() {
         entries.push(match parse_operation(json.get()) {
             Ok((entry, operation)) => {
-                let required_role = operation.get_required_role();
-                if role < required_role {
-                    require_role(role, required_role, &format!("operations[{index}]"))?;
-                }
+                scope.check_caller_operation(&operation).map_err(|denial| {
+                    create_denial_problem(&format!("operations[{index}]"), denial)
+                })?;
                 if let Entry::Settlement { .. } = entry {
                     memory.reserve_bytes(SETTLEMENT_BYTES)?;
                 }
@@ -205,6 +205,7 @@ fn write_result(json: &mut Vec<u8>, result: &ResultResponse) {
 mod tests {
     use axum::http::StatusCode;
     use axum::response::IntoResponse;
+    use mergeledger_types::Role;
     use serde_json::{Value, json};
 
     use super::*;
@@ -212,12 +213,15 @@ mod tests {
     use crate::limits::{MAX_BATCH_OPERATION_COUNT, MAX_PENDING_BATCH_BYTES};
 
     fn create_permit() -> MemoryPermit {
-        MemoryPermit::new(BodyBudgets::new().select_pool(MAX_BATCH_BODY_BYTES, Role::Pay), [0; 32])
+        MemoryPermit::new(
+            BodyBudgets::new().select_pool(MAX_BATCH_BODY_BYTES, Role::Pay.into()),
+            [0; 32],
+        )
     }
 
     fn parse_batch(json: &str, role: Role) -> Result<(OperationTable, Vec<Entry>), Problem> {
         let mut memory = BatchMemory { permit: &mut create_permit(), body_bytes: 0 };
-        parse_operations(&parse_request(json)?, role, &mut memory)
+        parse_operations(&parse_request(json)?, &role.into(), &mut memory)
     }
 
     fn get_rejection_status(json: &str, role: Role) -> Option<StatusCode> {
@@ -275,7 +279,8 @@ mod tests {
                 (json!({"operations": [operation]}).to_string(), create_permit());
             permit.reserve_bytes(MAX_PENDING_BATCH_BYTES / 8 * 7 - 2 * OPERATION_BYTES).unwrap();
             let mut memory = BatchMemory { permit: &mut permit, body_bytes: 0 };
-            let result = parse_operations(&parse_request(&json).unwrap(), Role::Pay, &mut memory);
+            let result =
+                parse_operations(&parse_request(&json).unwrap(), &Role::Pay.into(), &mut memory);
             assert_eq!(result.err().unwrap().get_code(), "overloaded", "{json}");
         }
     }

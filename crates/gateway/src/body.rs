@@ -31,7 +31,7 @@ impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTE
         let declared_bytes = declared_bytes.unwrap_or(usize::MAX);
         let caller = request.extensions().get::<Caller>().expect("the request is authenticated");
         let secret_hash = caller.secret_hash;
-        let pool = gateway.body_budgets.select_pool(MAX_BYTES, caller.role);
+        let pool = gateway.body_budgets.select_pool(MAX_BYTES, caller.get_scope().actions);
         let mut budget = MemoryPermit::new(pool, secret_hash);
         if let Err(problem) = check_encoding(&request)
             .and_then(|()| check_length(declared_bytes, MAX_BYTES))

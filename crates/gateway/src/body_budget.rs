@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use axum::http::StatusCode;
-use mergeledger_types::Role;
+use mergeledger_types::{Action, Actions};
 
 use crate::limits::{
     MAX_LOOKUP_BODY_BYTES, MAX_PENDING_BATCH_BYTES, MAX_PENDING_LOOKUP_BYTES,
@@ -47,11 +47,11 @@ impl BodyBudgets {
         }
     }
 
-    pub fn select_pool(&self, max_body_bytes: usize, role: Role) -> &SharedPool {
-        match role {
-            _ if max_body_bytes == MAX_LOOKUP_BODY_BYTES => &self.lookups,
+    pub fn select_pool(&self, max_body_bytes: usize, actions: Actions) -> &SharedPool {
+        match max_body_bytes {
+            MAX_LOOKUP_BODY_BYTES => &self.lookups,
             _ if max_body_bytes > MAX_SINGLE_BODY_BYTES => &self.batches,
-            Role::Admin => &self.admin_requests,
+            _ if actions.contains(Action::UpdateAccount) => &self.admin_requests,
             _ => &self.single_requests,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::extract::{Query, State, rejection::QueryRejection};
+use axum::extract::{Extension, Query, State, rejection::QueryRejection};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use mergeledger_client::FeedPosition;
@@ -16,6 +16,8 @@ use crate::limits::{MAX_FEED_WAIT_SECONDS, MAX_PAGE_SIZE};
 use crate::openapi::FeedProblems;
 use crate::paging::{check_range, format_cursor, parse_cursor};
 use crate::reads::reject_future_block;
+use crate::scoped_feed::read_scoped_page;
+use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
 const DEFAULT_LIMIT: u32 = 1000;
@@ -42,7 +44,8 @@ pub(crate) struct FeedParameters {
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct FeedResponse {
-    /// Ordered by block. Empty only if the consumer has reached the current block.
+    /// Ordered by block. Empty only if the consumer has reached the current block, or if the token has
+    /// read ranges and a long part of the feed is outside them.
     operations: Vec<PaymentResponse>,
     /// Valid on every gateway, at any later time, with the same partition.
     next_cursor: String,
@@ -62,6 +65,7 @@ pub(crate) struct FeedResponse {
 )]
 pub(crate) async fn read_feed(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     query: Result<Query<FeedParameters>, QueryRejection>,
 ) -> Result<Response, Problem> {
@@ -86,23 +90,32 @@ pub(crate) async fn read_feed(
     }
     reject_future_block(client, name, position.block).await?;
 
-    if wait_seconds > 0 {
-        // A long poll reserves no memory while it waits.
-        let wait_time = Duration::from_secs(wait_seconds.into());
-        let page = client.read_feed_page(position, 1, wait_time).await?;
-        position = page.operations.first().map_or(page.next_position, |(stored, _)| {
-            FeedPosition::from_partition(partition, stored.outcome.get_block()).max(position)
-        });
-    }
-    // A wait for the archive reserves no memory either.
-    client.prefetch_feed_page(position, limit as usize).await?;
-    let reservation = gateway.feed_budget.reserve_page(limit).await?;
-    let page = client.read_feed_page(position, limit as usize, Duration::ZERO).await?;
+    let (scope, wait_time) = (caller.get_scope(), Duration::from_secs(wait_seconds.into()));
+    let (reservation, page) = if scope.can_read_all() {
+        if wait_seconds > 0 {
+            // A long poll reserves no memory while it waits.
+
+            let page = client.read_feed_page(position, 1, wait_time).await?;
+            position = page.operations.first().map_or(page.next_position, |(stored, _)| {
+                FeedPosition::from_partition(partition, stored.outcome.get_block()).max(position)
+            });
+        }
+        // A wait for the archive reserves no memory either.
+        client.prefetch_feed_page(position, limit as usize).await?;
+        (
+            gateway.feed_budget.reserve_page(limit).await?,
+            client.read_feed_page(position, limit as usize, Duration::ZERO).await?,
+        )
+    } else {
+        let page = read_scoped_page(&gateway, scope, position, limit as usize, wait_time).await?;
+        (gateway.feed_budget.reserve_page(limit).await?, page)
+    };
+    let actors = client.find_actors(page.operations.iter().map(|row| row.0.actor).max()).await?;
     let block = page.next_position.block;
     // The position stays at a `from_block` that does not exist yet.
     let complete_block = block.saturating_sub(1).min(client.get_newest_block().unwrap_or_default());
     let restore = client.get_config().await?.origin.map(|origin| (lineage, origin.base_block));
-    let create_row = |row| PaymentResponse::from(row).with_lineage(restore);
+    let create_row = |row| PaymentResponse::from(row).with_lineage(restore).with_actor(&actors);
     let response = FeedResponse {
         operations: page.operations.iter().map(create_row).collect(),
         next_cursor: format_position(lineage, page.next_position),

@@ -1,10 +1,11 @@
 //! The HTTP/JSON gateway: a stateless translation between HTTP and the client.
 //!
-//! The gateway's client has the role admin, so the gateway itself checks every request against the
-//! role of its bearer token. It knows nothing of the process in which it runs.
+//! The gateway's client has the role admin, so the gateway itself checks every read against the
+//! scope of its bearer token. Nodes check writes again. It knows nothing of the process in which it runs.
 
 mod accounts;
 mod alternating_lock;
+mod audit_log;
 mod authentication;
 mod batch;
 mod batch_body;
@@ -24,6 +25,7 @@ mod payments;
 mod problem;
 mod query_parameters;
 mod reads;
+mod scoped_feed;
 mod settlements;
 mod statements;
 mod submission;
@@ -123,4 +125,5 @@ fn create_routes() -> OpenApiRouter<SharedGateway> {
         .routes(routes!(statements::list_entries))
         .routes(routes!(statements::get_past_balance))
         .routes(routes!(accounts::list_assets))
+        .routes(routes!(audit_log::read_audit_log))
 }

@@ -1,6 +1,6 @@
 //! The routes that read many accounts or payments. They use POST, because the IDs exceed a URL.
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{Extension, MatchedPath, Request, State};
 use axum::response::Response;
 use mergeledger_client::Consistency;
 use mergeledger_schema::request::{
@@ -13,6 +13,7 @@ use crate::body_budget::MemoryPermit;
 use crate::limits::{MAX_LOOKUP_BODY_BYTES, MAX_LOOKUP_ID_COUNT};
 use crate::openapi::BatchLookupProblems;
 use crate::reads::ReadConsistency;
+use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
 pub(crate) const PAYMENT_LOOKUP_PATH: &str = "/v1/payments/lookup";
@@ -36,11 +37,13 @@ pub(crate) fn is_read_request(request: &Request) -> bool {
 )]
 pub(crate) async fn look_up_accounts(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     mut request: RequestText<MAX_LOOKUP_BODY_BYTES>,
 ) -> Result<Response, Problem> {
     let lookup = parse_account_lookup(&request.text)?;
     let consistency = admit_lookup(&gateway, &lookup, &mut request.memory_permit).await?;
-    let answer = gateway.client.read_accounts(&lookup.ids, consistency).await?;
+    let mut answer = gateway.client.read_accounts(&lookup.ids, consistency).await?;
+    caller.hide_accounts(&lookup.ids, &mut answer.accounts);
     let list = AccountListResponse::new(&lookup.ids, &answer.accounts, answer.block);
     gateway.list_budget.create_response(list)
 }
@@ -57,12 +60,13 @@ pub(crate) async fn look_up_accounts(
 )]
 pub(crate) async fn look_up_payments(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     mut request: RequestText<MAX_LOOKUP_BODY_BYTES>,
 ) -> Result<Response, Problem> {
     let lookup = parse_payment_lookup(&request.text)?;
     let consistency = admit_lookup(&gateway, &lookup, &mut request.memory_permit).await?;
     let ids = lookup.parse_ids()?;
-    let list = PaymentLookupResponse::read_payments(&gateway.client, ids, consistency).await?;
+    let list = PaymentLookupResponse::read_payments(&caller.client, ids, consistency).await?;
     gateway.list_budget.create_response(list)
 }
 

@@ -108,7 +108,7 @@ pub(crate) struct WriteProblems;
 impl IntoResponses for WriteProblems {
     fn responses() -> Responses {
         describe_problems(&[
-            (403, "The token's role is too low; nothing is submitted"),
+            (403, "The operation is outside the token's scope; nothing is submitted"),
             (408, "The body did not arrive in time"),
             (415, "The body is compressed"),
             (422, "The ledger refused the operation, finally"),

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
-use axum::extract::{Extension, Path, State};
+use axum::extract::{Extension, Path};
 use axum::http::StatusCode;
 use mergeledger_client::Consistency;
 use mergeledger_schema::request::Envelope;
@@ -12,10 +12,10 @@ use mergeledger_types::Body;
 
 use crate::body::RequestText;
 use crate::openapi::{LookupProblems, PaymentRequest, WriteProblems};
+use crate::problem::Problem;
 use crate::reads::{ReadConsistency, ReadParameters};
 use crate::submission::{IDEMPOTENCY_KEY, IdempotencyKey, SubmitResponse, submit_operation};
 use crate::token_cache::Caller;
-use crate::{SharedGateway, problem::Problem};
 
 /// The types that `POST /v1/payments` takes.
 pub(crate) const PAYMENT_TYPES: [OperationType; 5] = {
@@ -76,28 +76,28 @@ fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, Fi
     responses((status = OK, description = "The stored operation", body = PaymentResponse), LookupProblems)
 )]
 pub(crate) async fn get_payment(
-    State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<String>, PathRejection>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Json<PaymentResponse>, Problem> {
-    read_payment(&gateway, parse_path_id(path)?, consistency).await
+    read_payment(&caller, parse_path_id(path)?, consistency).await
 }
 
 /// The path of the batch lookup is also that of the ID `lookup`.
 pub(crate) async fn get_payment_named_lookup(
-    State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Json<PaymentResponse>, Problem> {
-    read_payment(&gateway, "lookup".parse().expect("the ID is valid"), consistency).await
+    read_payment(&caller, "lookup".parse().expect("the ID is valid"), consistency).await
 }
 
 async fn read_payment(
-    gateway: &SharedGateway,
+    caller: &Caller,
     id: OperationId,
     consistency: Consistency,
 ) -> Result<Json<PaymentResponse>, Problem> {
     let mut list =
-        PaymentLookupResponse::read_payments(&gateway.client, vec![id], consistency).await?;
+        PaymentLookupResponse::read_payments(&caller.client, vec![id], consistency).await?;
     match list.payments.pop() {
         Some(payment) => Ok(Json(payment)),
         None => {

@@ -128,7 +128,9 @@ async fn settle_payment<T: SettlementRequest>(
             return Err(problem.with_result(response.result));
         }
         (Status::Invalid, Some(code @ "payment_not_found")) => (StatusCode::NOT_FOUND, code),
-        (Status::Invalid, Some(code @ "forbidden")) => (StatusCode::FORBIDDEN, code),
+        (Status::Invalid, Some(code @ ("forbidden" | "account_not_permitted"))) => {
+            (StatusCode::FORBIDDEN, code)
+        }
         (Status::Invalid, _) => {
             return Err(Problem::from_invalid_request(detail).with_field(response.result.field));
         }

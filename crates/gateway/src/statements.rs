@@ -2,13 +2,13 @@
 
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
 use mergeledger_client::Consistency;
 use mergeledger_client::index::{IndexPage, Order, PageCursor, PageRequest, Period, check_period};
 use mergeledger_schema::response::{BalanceResponse, EntryResponse, PaymentResponse};
 use mergeledger_schema::{FieldError, parse_reference, parse_timestamp};
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{AccountId, BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -17,6 +17,7 @@ use crate::limits::MAX_PAGE_SIZE;
 use crate::openapi::IndexProblems;
 use crate::paging::{check_range, format_cursor, parse_cursor};
 use crate::reads::{ReadConsistency, ReadParameters, reject_future_block};
+use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
 const DEFAULT_LIMIT: u32 = 100;
@@ -75,6 +76,18 @@ fn format_next_cursor<T>(lineage: Lineage, page: &IndexPage<T>) -> Option<String
         .map(|next| format_cursor(lineage, &[next.block.0, next.index.into()], next.partition))
 }
 
+/// The problem is that of a missing account.
+async fn reject_unreadable_account(
+    gateway: &SharedGateway,
+    caller: &Caller,
+    id: AccountId,
+) -> Result<(), Problem> {
+    if !caller.get_scope().can_read_account(id) {
+        read_account(gateway, caller, id, Consistency::Current).await?;
+    }
+    Ok(())
+}
+
 fn parse_time_field(name: &str, text: Option<&str>) -> Result<Option<u64>, FieldError> {
     text.map(parse_timestamp).transpose().map_err(|message| FieldError::new(name, message))
 }
@@ -113,6 +126,7 @@ pub(crate) struct EntryListResponse {
 )]
 pub(crate) async fn list_entries(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<String>, PathRejection>,
     bounds: Result<Query<PeriodParameters>, QueryRejection>,
     paging: Result<Query<PageParameters>, QueryRejection>,
@@ -126,6 +140,7 @@ pub(crate) async fn list_entries(
         end_time: parse_time_field("to_time", bounds.to_time.as_deref())?,
     };
     check_period(period)?;
+    reject_unreadable_account(&gateway, &caller, id).await?;
     let lineage = gateway.index.get_lineage().await?;
     let request = paging?.to_request(&gateway, lineage)?;
     let min_block = wait_for_index(&gateway, request, consistency).await?;
@@ -134,6 +149,7 @@ pub(crate) async fn list_entries(
     if page.rows.is_empty() {
         read_account(
             &gateway,
+            &caller,
             id,
             Consistency::AtLeast(gateway.client.find_unskipped_block(page.block)),
         )
@@ -165,6 +181,7 @@ pub(crate) struct BalanceParameters {
 )]
 pub(crate) async fn get_past_balance(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<String>, PathRejection>,
     query: Result<Query<BalanceParameters>, QueryRejection>,
 ) -> Result<Json<BalanceResponse>, Problem> {
@@ -174,10 +191,11 @@ pub(crate) async fn get_past_balance(
     if let Some(block) = last_block {
         reject_future_block(&gateway.client, "at_block", block).await?;
     }
+    reject_unreadable_account(&gateway, &caller, id).await?;
     let period = Period { last_block, end_time, ..Period::default() };
     let answer = gateway.index.get_balance(id, period, last_block).await?;
     if answer.balance == 0 {
-        read_account(&gateway, id, Consistency::Current).await?;
+        read_account(&gateway, &caller, id, Consistency::Current).await?;
     }
     Ok(Json(BalanceResponse::new(id, answer)))
 }
@@ -210,6 +228,7 @@ pub(crate) struct PaymentListResponse {
 )]
 pub(crate) async fn find_payments(
     State(gateway): State<SharedGateway>,
+    Extension(caller): Extension<Caller>,
     query: Result<Query<ReferenceParameters>, QueryRejection>,
     paging: Result<Query<PageParameters>, QueryRejection>,
     consistency: ReadConsistency,
@@ -221,9 +240,15 @@ pub(crate) async fn find_payments(
     let min_block = wait_for_index(&gateway, request, consistency).await?;
     let reservation = gateway.index_budget.reserve_page(request.limit).await?;
     let page = gateway.index.find_reference(reference, request, Some(min_block)).await?;
+    let next_cursor = format_next_cursor(lineage, &page);
+    let actors = gateway.client.find_actors(page.rows.iter().map(|row| row.0.actor).max()).await?;
+    let create_row = |(stored, timestamp_micros)| {
+        let row = (caller.get_scope().filter_record(stored)?, timestamp_micros);
+        Some(PaymentResponse::from(&row).with_actor(&actors))
+    };
     Ok(reservation.create_response(PaymentListResponse {
-        payments: page.rows.iter().map(PaymentResponse::from).collect(),
-        next_cursor: format_next_cursor(lineage, &page),
+        payments: page.rows.into_iter().filter_map(create_row).collect(),
+        next_cursor,
         block: page.block.0,
     }))
 }

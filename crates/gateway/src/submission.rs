@@ -9,7 +9,7 @@ use mergeledger_schema::response::ResultResponse;
 use mergeledger_schema::{FieldError, OperationId};
 use mergeledger_types::{Body, Operation, Outcome, RefusalReason};
 
-use crate::authentication::require_role;
+use crate::authentication::create_denial_problem;
 use crate::{problem::Problem, token_cache::Caller};
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
@@ -68,7 +68,7 @@ pub(crate) async fn submit_operation(
     let is_cancel = body == Body::Cancel;
     let is_update = matches!(body, Body::UpdateAccount { .. });
     let operation = Operation { id, body };
-    require_role(caller.role, operation.get_required_role(), "this operation")?;
+
     let result = caller.client.submit(operation).await;
     let response = ResultResponse::new(Some(text), &result);
     let problem = match result {
@@ -85,8 +85,8 @@ pub(crate) async fn submit_operation(
             Problem::new(StatusCode::UNPROCESSABLE_ENTITY, refusal.reason.as_str(), detail)
         }
         SubmitResult::Invalid(error) => return Err(FieldError::from(error).into()),
-        SubmitResult::Forbidden { .. } => {
-            Problem::new(StatusCode::FORBIDDEN, "forbidden", "the gateway's own role is too low")
+        SubmitResult::Forbidden(denial) => {
+            return Err(create_denial_problem("this operation", denial));
         }
         SubmitResult::Unknown => {
             let detail = "the operation may or may not apply; resend it with the same ID";

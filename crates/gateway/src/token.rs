@@ -15,7 +15,8 @@ const RANDOM_CHARACTER_COUNT: usize = 43;
 pub fn generate_token(name: impl Into<String>, role: Role) -> (String, TokenRecord) {
     let mut secret = TOKEN_PREFIX.to_owned();
     Alphanumeric.append_string(&mut rand::rng(), &mut secret, RANDOM_CHARACTER_COUNT);
-    let record = TokenRecord { name: name.into(), role, secret_hash: hash_secret(&secret) };
+    let record =
+        TokenRecord { name: name.into(), role, secret_hash: hash_secret(&secret), scope: None };
     (secret, record)
 }
 

@@ -11,10 +11,10 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use mergeledger_client::{Client, ClientError};
-use mergeledger_types::Role;
+use mergeledger_types::{Account, AccountId, Credential, Scope};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -27,12 +27,29 @@ const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
 /// A token, and the state that its requests share.
 #[derive(Clone)]
 pub(crate) struct Caller {
-    pub role: Role,
     pub secret_hash: [u8; 32],
-    /// Has the token's role, its own queue, and a fair share of the gateway's credit. It is closed
+    /// Has the token's scope, its own queue, and a fair share of the gateway's credit. It is closed
     /// when the token is revoked.
     pub client: Client,
     pub pacer: Arc<BatchPacer>,
+}
+
+impl Caller {
+    pub fn get_scope(&self) -> &Scope {
+        self.client.get_scope()
+    }
+
+    /// Removes the `accounts` that the token may not read, so that they look like missing ones.
+    pub fn hide_accounts(&self, ids: &[AccountId], accounts: &mut [Option<Account>]) {
+        for (&id, account) in ids.iter().zip(accounts) {
+            account.take_if(|_| !self.get_scope().can_read_account(id));
+        }
+    }
+}
+
+fn is_expired(scope: &Scope) -> bool {
+    let get_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    scope.expires_at_micros.is_some() && scope.is_expired(get_time())
 }
 
 #[derive(Clone)]
@@ -79,7 +96,9 @@ impl TokenCache {
     pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
         if self.lease.confirm_config(self.client.get_quorum_config()).await {
             let config = self.client.get_cached_config();
-            return Ok(config.tokens.iter().any(|token| token.secret_hash == *secret_hash));
+            return Ok(config.tokens.iter().any(|token| {
+                token.secret_hash == *secret_hash && !is_expired(&token.get_scope())
+            }));
         }
         Ok(self.find_caller(secret_hash).await?.is_some())
     }
@@ -104,7 +123,8 @@ impl TokenCache {
 
     fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Caller>) {
         let snapshot = self.lock_snapshot();
-        (snapshot.fetch_time, snapshot.callers.get(secret_hash).cloned())
+        let caller = snapshot.callers.get(secret_hash).filter(|it| !is_expired(it.get_scope()));
+        (snapshot.fetch_time, caller.cloned())
     }
 
     fn lock_snapshot(&self) -> RwLockReadGuard<'_, TokenSnapshot> {
@@ -151,16 +171,25 @@ impl TokenCache {
         let (config, expiry_time) =
             self.lease.fetch_config(barrier_read, self.client.get_quorum_config()).await?;
         let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
+        let actors = config.audit_log.actors.iter_actors();
+        let actor_ids: HashMap<_, _> = actors
+            .filter_map(|(id, actor)| match &actor.credential {
+                Credential::Token { name } if !actor.is_revoked => Some((name, id)),
+                _ => None,
+            })
+            .collect();
         let callers = config.tokens.iter().map(|token| {
-            let (role, secret_hash) = (token.role, token.secret_hash);
+            let secret_hash = token.secret_hash;
             let (client, pacer) = match snapshot.callers.remove(&secret_hash) {
                 Some(caller) => (caller.client, caller.pacer),
-                None => (
-                    self.client.create_caller_with_role(role),
-                    Arc::new(BatchPacer::new(self.node_core_count)),
-                ),
+                None => {
+                    (self.client.create_caller(), Arc::new(BatchPacer::new(self.node_core_count)))
+                }
             };
-            (secret_hash, Caller { role, secret_hash, client, pacer })
+            // During an upgrade, a token has no actor yet.
+            let actor = actor_ids.get(&token.name).copied().unwrap_or_default();
+            let client = client.with_token(actor, token.get_scope());
+            (secret_hash, Caller { secret_hash, client, pacer })
         });
         let new_snapshot =
             TokenSnapshot { fetch_time: Some(fetch_time), callers: callers.collect() };

@@ -11,9 +11,7 @@ pub(crate) async fn register_indexer(indexer: &Indexer, address: &str) -> Result
     loop {
         match try_registration(indexer, address).await {
             Ok(()) => return Ok(()),
-            Err(
-                error @ ClientError::Rejected(Rejection::Forbidden { .. } | Rejection::Invalid(_)),
-            ) => {
+            Err(error @ ClientError::Rejected(Rejection::Forbidden(_) | Rejection::Invalid(_))) => {
                 return Err(error);
             }
             Err(error) => tracing::warn!(%error, "cannot register; retrying"),

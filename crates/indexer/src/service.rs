@@ -9,7 +9,7 @@ use mergeledger_protocol::index::{
 };
 use mergeledger_protocol::{decode, encode};
 use mergeledger_transport::{Connection, Endpoint};
-use mergeledger_types::Principal;
+use mergeledger_types::{Action, Denial, Principal};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
@@ -76,7 +76,10 @@ impl Service {
             let request: IndexRequest = decode(&frame)?;
             let needs_lease = !request.query.is_probe();
             if !self.is_revoked(&principal, needs_lease).await? {
-                let answer = self.answer_request(request).await;
+                let answer = match self.check_scope(&principal, &request.query).await? {
+                    Ok(()) => self.answer_request(request).await,
+                    Err(rejection) => Err(rejection),
+                };
                 // The request may have waited for its block or for the store.
                 if !self.is_revoked(&principal, needs_lease).await? {
                     response = answer;
@@ -85,6 +88,37 @@ impl Service {
             timeout(IDLE_TIMEOUT, writer.write_frame(&encode(&response))).await??;
         }
         Ok(())
+    }
+
+    async fn check_scope(
+        &self,
+        principal: &Principal,
+        query: &IndexQuery,
+    ) -> Result<Result<(), IndexRejection>, ClientError> {
+        let client = &self.indexer.client;
+        let mut scope =
+            client.get_cached_config().audit_log.actors.find_certificate_scope(principal);
+        if scope.is_none() {
+            // The certificate may be newer than the configuration.
+            scope = client
+                .get_current_config()
+                .await?
+                .audit_log
+                .actors
+                .find_certificate_scope(principal);
+        }
+        let unix_micros = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let Some(scope) = scope.filter(|scope| !scope.is_expired(unix_micros)) else {
+            return Ok(Err(IndexRejection::Revoked));
+        };
+        let permission = match *query {
+            IndexQuery::GetProgress => Ok(()),
+            IndexQuery::ListEntries(account, _) | IndexQuery::SumEntries(account) => scope
+                .check_action(Action::Read)
+                .and(scope.can_read_account(account).then_some(()).ok_or(Denial::Account(account))),
+            IndexQuery::FindReference(..) | IndexQuery::CheckStore => scope.check_all_accounts(),
+        };
+        Ok(permission.map_err(IndexRejection::Forbidden))
     }
 
     /// Fails, which closes the connection, if the cluster does not confirm the revocations.
@@ -98,7 +132,7 @@ impl Service {
         let max_age = match principal {
             _ if !is_listed() && !needs_lease => return Ok(false),
             _ if !is_listed() => REVOCATION_LEASE,
-            Principal::Client { .. } => return Ok(true),
+            Principal::Client { .. } | Principal::ScopedClient { .. } => return Ok(true),
             // The node may be newer than the configuration.
             Principal::Node(_) => Duration::ZERO,
         };

@@ -4,6 +4,7 @@
 //! blocks after [`Node::open`], so the server and the simulator drive the same code.
 
 mod archive;
+mod authorization;
 mod backup;
 mod completed_block;
 mod congestion;

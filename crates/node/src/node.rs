@@ -301,6 +301,7 @@ impl Node {
         }
         self.requests.reset_poll_limits();
         self.requests.gate.record_poll(now);
+        self.requests.authorizer.record_clocks(now, unix_micros);
         let mut jobs = Vec::new();
         let input_kind = std::mem::take(&mut self.input_kind);
         if input_kind == InputKind::Queries && now < self.get_next_deadline() {

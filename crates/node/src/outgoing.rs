@@ -195,6 +195,7 @@ fn estimate_response_bytes(response: &Response) -> usize {
         Response::Status(_) | Response::Restore(_) => 512,
         Response::ArchiveRead { indices, .. } => 2 * indices.len(),
         Response::Trace(traces) => 64 * traces.len(),
+        Response::AuditLog(events) => 256 * events.len(),
         Response::CurrentBlock(_)
         | Response::Administered
         | Response::CommandOutdated

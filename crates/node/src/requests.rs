@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::{LedgerEnd, LedgerState};
+use mergeledger_protocol::audit_log::MAX_AUDIT_PAGE_SIZE;
 use mergeledger_protocol::backup::BackupStatus;
+use mergeledger_protocol::batch::replace_batch_actor;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_sequencer::{CommandRequest, Sequencer};
-use mergeledger_types::{Principal, Role, ShardId};
+use mergeledger_types::{ActorId, Principal, Scope, ShardId};
 
 use crate::archive::Archiver;
+use crate::authorization::{Authorizer, check_request, redact_config};
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
@@ -39,6 +42,7 @@ pub(crate) struct RequestHandler {
     pub load_meter: LoadMeter,
     pub control: ControlRequests,
     pub gate: RevocationGate,
+    pub authorizer: Authorizer,
     /// Since the last poll.
     pub legacy_reads: Vec<LegacyRead>,
     validator: BatchValidator,
@@ -70,6 +74,7 @@ impl RequestHandler {
             load_meter: LoadMeter::default(),
             control: ControlRequests::default(),
             gate: RevocationGate::default(),
+            authorizer: Authorizer::new(),
             legacy_reads: Vec::new(),
             validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
@@ -128,7 +133,8 @@ impl RequestHandler {
         roles: &mut Roles<'_>,
         context: &mut Context,
     ) -> Result<(), Rejection> {
-        let role = authenticate_principal(principal, roles.sequencer, context)?;
+        authenticate_principal(principal, roles.sequencer, context)?;
+        let scope = self.authorizer.find_scope(principal, context)?;
         check_ledger_state(&request.request, roles.sequencer.get_ledger_state())?;
         let is_confirmed = self.gate.check_request(&request, roles.sequencer, context)?;
         // Only on arrival, as for a batch that waits in the intake. Under a slow sequencer, a node
@@ -148,6 +154,7 @@ impl RequestHandler {
         if *unmetered_count >= MAX_UNMETERED_REQUEST_COUNT {
             return Err(Rejection::Overloaded);
         }
+        check_request(&request, &scope).map_err(Rejection::Forbidden)?;
         match request {
             Request::Ping => context.outgoing.send_response(address, Response::Pong),
             Request::GetStatus => {
@@ -161,6 +168,9 @@ impl RequestHandler {
                     roles.backup_status,
                     context,
                 );
+                if !scope.can_read_all() {
+                    (status.hottest_accounts, status.counters) = Default::default();
+                }
                 // The status must not wait for a quorum, so it omits what a read could not return.
                 if !status.hottest_accounts.is_empty()
                     && !renew_lease(context.now, roles.sequencer, context)
@@ -174,14 +184,7 @@ impl RequestHandler {
                 let traces = roles.trace.list_traces(first_block);
                 context.outgoing.send_response(address, Response::Trace(traces));
             }
-            Request::Administer(_)
-            | Request::AdministerAt { .. }
-            | Request::PermitFounding
-            | Request::Restore(_)
-                if role < Role::Admin =>
-            {
-                return Err(Rejection::Forbidden { required_role: Role::Admin });
-            }
+
             Request::PermitFounding => {
                 roles.sequencer.set_founding_permit(Some(roles.restore.create_founding_permit()?));
                 context.outgoing.send_response(address, Response::Administered);
@@ -204,13 +207,21 @@ impl RequestHandler {
             // The genesis configuration lets an operator reach a cluster that is still recovering.
             Request::GetConfig => {
                 *unmetered_count += 1;
-                let mut config = Box::new(context.feed.config.as_ref().clone());
-                if role < Role::Admin {
-                    config.tokens.iter_mut().for_each(|token| token.secret_hash = [0; 32]);
-                }
+                let config = Box::new(redact_config(&context.feed.config, principal, &scope));
                 context.outgoing.send_response(address, Response::Config(config));
             }
             _ if !context.feed.is_registered() => return Err(Rejection::Unavailable),
+            Request::GetAuditLog { min_version, .. }
+                if context.feed.config.version < min_version =>
+            {
+                return Err(Rejection::Unavailable);
+            }
+            Request::GetAuditLog { first_index, .. } => {
+                *unmetered_count += TRACE_REQUEST_WEIGHT;
+                let events = context.feed.config.audit_log.events.iter().skip(first_index as usize);
+                let page = events.take(MAX_AUDIT_PAGE_SIZE).cloned().collect();
+                context.outgoing.send_response(address, Response::AuditLog(page));
+            }
             Request::GetCurrentBlock if !can_reach_leader(roles.sequencer, context) => {
                 return Err(Rejection::Unavailable);
             }
@@ -227,6 +238,7 @@ impl RequestHandler {
                     arrival_time: context.now,
                     lookup: None,
                     summary: None,
+                    scope: Some(scope).filter(|scope| !scope.can_read_all()),
                 };
                 let replica = find_active_replica(roles.replicas, shard)?;
                 replica.handle_query(query, &mut self.inline_cost_sum, context)?;
@@ -234,7 +246,7 @@ impl RequestHandler {
             Request::Submit { shard, batch } => {
                 self.accept_batch(
                     address,
-                    (principal, role),
+                    (principal, &scope),
                     shard,
                     batch,
                     roles.replicas,
@@ -264,7 +276,7 @@ impl RequestHandler {
     fn accept_batch(
         &mut self,
         address: ReplyAddress,
-        (principal, role): (&Principal, Role),
+        (principal, scope): (&Principal, &Scope),
         shard: ShardId,
         bytes: Bytes,
         replicas: &mut ReplicaSet,
@@ -282,7 +294,9 @@ impl RequestHandler {
             return Err(Rejection::Overloaded);
         }
         let shard_count = context.feed.config.get_shard_count();
-        let validity = self.validator.validate_batch(&bytes, shard, shard_count, role);
+        let find_token_scope = |actor| self.authorizer.find_token_scope(scope, actor, context);
+        let validity =
+            self.validator.validate_batch(&bytes, shard, shard_count, scope, find_token_scope);
         let operations = validity.inspect_err(|_| {
             *self.unmetered_request_counts.entry(address.connection).or_default() += 1;
         })?;
@@ -295,6 +309,10 @@ impl RequestHandler {
         }
         let cost = compute_batch_cost(operations, bytes.len());
         self.credits.record_admission(address.connection, principal, cost);
+        let bytes = match self.authorizer.find_actor(principal, context) {
+            actor if actor == ActorId::NONE || operations.may_have_actors() => bytes,
+            actor => replace_batch_actor(&bytes, actor).expect("the batch is valid").into(),
+        };
         let stated_states = collect_stated_states(operations);
         let part = BatchPart::from_batch(address, bytes, operations, cost, context.now);
         if stated_states.is_empty() {
@@ -339,20 +357,18 @@ pub(crate) fn authenticate_principal(
     principal: &Principal,
     sequencer: &Sequencer,
     context: &Context,
-) -> Result<Role, Rejection> {
+) -> Result<(), Rejection> {
     let config = &context.feed.config;
     match principal {
         // Until then, `config` is that of the node file, which may lack revocations.
         _ if !context.feed.is_registered() && sequencer.is_revoked(principal) => {
             Err(Rejection::Revoked)
         }
-        Principal::Node(node) if config.find_node(*node).is_some() => Ok(Role::Admin),
+        Principal::Node(node) if config.find_node(*node).is_some() => Ok(()),
         // This node may have missed its addition.
         Principal::Node(_) if !sequencer.is_revoked(principal) => Err(Rejection::Unavailable),
-        Principal::Client { name, role } if !config.revoked_certificates.contains(name) => {
-            Ok(*role)
-        }
-        Principal::Node(_) | Principal::Client { .. } => Err(Rejection::Revoked),
+        _ if config.is_certificate_revoked(principal) => Err(Rejection::Revoked),
+        _ => Ok(()),
     }
 }
 

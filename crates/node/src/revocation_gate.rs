@@ -81,11 +81,11 @@ impl RevocationGate {
                 || (self.first_poll_time)
                     .is_some_and(|time| context.has_elapsed(time, MAX_STARTUP_DELAY))),
             _ if !context.feed.is_registered() => Err(Rejection::Unavailable),
-            Request::Query { .. } | Request::Submit { .. } => {
+            Request::Query { .. } | Request::Submit { .. } | Request::GetAuditLog { .. } => {
                 let is_confirmed = renew_lease(*arrival_time, sequencer, context);
                 let timeout = context.limits.sequencer.request_timeout;
                 // Like a batch in the intake, a held one outlasts an election.
-                let is_held_batch = *was_held && !matches!(request, Request::Query { .. });
+                let is_held_batch = *was_held && matches!(request, Request::Submit { .. });
                 let can_wait = || {
                     (is_held_batch || can_reach_leader(sequencer, context))
                         && !context.has_elapsed(*arrival_time, timeout)

@@ -7,6 +7,7 @@ use mergeledger_types::{AssetId, BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveState;
+use crate::audit_log::AuditLog;
 use crate::client::LostBlocks;
 use crate::config::{Asset, ClusterConfig};
 
@@ -67,6 +68,8 @@ pub struct RestoreRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin_details: Option<OriginDetails>,
     pub assets: Vec<Asset>,
+    #[serde(default, skip_serializing_if = "AuditLog::is_empty")]
+    pub audit_log: AuditLog,
     /// The first state of the new ledger's archive.
     pub archive: ArchiveState,
     /// Names the objects to read. The `backup` crate owns its encoding.

@@ -114,6 +114,19 @@ fn encode_batch(operations: &OperationTable, indices: Range<usize>, output: &mut
     output.extend_from_slice(&bodies);
 }
 
+/// Returns a copy of one valid `batch` in which every operation has `actor`.
+pub fn replace_batch_actor(batch: &[u8], actor: ActorId) -> Result<Vec<u8>, DecodeError> {
+    let mut input = batch;
+    let (operation_count, _) = decode_header(&mut input)?;
+    let mut output = Vec::with_capacity(input.len() + 16);
+    output.push(FORMAT_MARKER);
+    push_varint(operation_count as u64 | ACTORS_FLAG, &mut output);
+    // The bytes of a constant column do not depend on its length.
+    encode_packed(std::iter::once(actor.0.into()), &mut output);
+    output.extend_from_slice(input);
+    Ok(output)
+}
+
 /// Appends the operations of all batches in `input`, without validating them. Each leg and each other
 /// operation takes at least one byte, so the memory is proportional to `input`.
 pub fn decode_batches(
@@ -147,6 +160,14 @@ pub fn decode_stored_batches(
 
 /// Appends the operations of one batch to `operations`, and advances `input` past it.
 pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Result<(), DecodeError> {
+    let ((operation_count, actors), first_index) = (decode_header(input)?, operations.len());
+    decode_operations(input, operation_count, operations)?;
+    operations.set_actors(first_index, actors.iter_values().map(|value| ActorId(value as u32)));
+    Ok(())
+}
+
+/// Returns the operation count and the actors.
+fn decode_header<'a>(input: &mut &'a [u8]) -> Result<(usize, PackedColumn<'a>), DecodeError> {
     *input = (input.strip_prefix(&[FORMAT_MARKER]))
         .ok_or(DecodeError::Malformed("batch does not start with the format marker 0"))?;
     let header = decode_varint(input)?;
@@ -159,10 +180,7 @@ pub fn decode_batch(input: &mut &[u8], operations: &mut OperationTable) -> Resul
         ));
     }
     let actor_count = if header & ACTORS_FLAG == 0 { 0 } else { operation_count };
-    let (actors, first_index) = (PackedColumn::decode(input, actor_count)?, operations.len());
-    decode_operations(input, operation_count, operations)?;
-    operations.set_actors(first_index, actors.iter_values().map(|value| ActorId(value as u32)));
-    Ok(())
+    Ok((operation_count, PackedColumn::decode(input, actor_count)?))
 }
 
 fn decode_operations(

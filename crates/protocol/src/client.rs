@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, DecidedBlock, Legs, Lineage, OperationTable, Outcome,
-    PaymentId, PaymentSettlements, Refusal, Role, ShardId, ShardSummary, StoredOperation,
+    Account, AccountId, BlockNumber, DecidedBlock, Denial, Legs, Lineage, OperationTable, Outcome,
+    PaymentId, PaymentSettlements, Refusal, ShardId, ShardSummary, StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::DecodeError;
+use crate::audit_log::AuditEvent;
 use crate::backup::{RestoreProgress, RestoreRequest};
 use crate::batch::{decode_batches, encode_batches};
 use crate::config::{AdminCommand, ClusterConfig};
@@ -63,6 +64,7 @@ pub struct ResponseFrame {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Exactly one batch (see [`crate::batch`]) of valid operations whose IDs hash to `shard`.
+    /// A gateway names a token as the actor of all of them, and any other client no actor.
     Submit {
         shard: ShardId,
         batch: Bytes,
@@ -90,6 +92,11 @@ pub enum Request {
     AdministerAt {
         command: AdminCommand,
         base_version: u64,
+    },
+    /// Asks for one page of events, from a node whose configuration has `min_version` or a later one.
+    GetAuditLog {
+        first_index: u64,
+        min_version: u64,
     },
 }
 
@@ -168,6 +175,7 @@ pub enum Response {
     },
     /// The `base_version` of an `AdministerAt` is too old. Another copy of it may have applied.
     CommandOutdated,
+    AuditLog(#[serde(with = "crate::extensible")] Vec<AuditEvent>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -311,9 +319,9 @@ pub enum Rejection {
     WrongNode,
     #[error("the block is no longer readable; the replica is at block {newest_block}")]
     BlockTooOld { newest_block: BlockNumber },
-    #[error("the request needs the role {required_role}")]
-    Forbidden { required_role: Role },
-    #[error("the client certificate is revoked")]
+    #[error("the request {0}")]
+    Forbidden(Denial),
+    #[error("the credential is revoked or has expired")]
     Revoked,
     #[error("{0}")]
     Invalid(String),

@@ -3,10 +3,11 @@
 use std::{ops::Range, time::Duration};
 
 use mergeledger_types::{
-    AssetId, BlockNumber, ClusterId, NodeId, Principal, Role, ShardCount, ShardId,
+    AssetId, BlockNumber, ClusterId, NodeId, Principal, Role, Scope, ShardCount, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::audit_log::AuditLog;
 use crate::backup::Origin;
 use crate::early_cuts::{IntervalActivation, count_intervals};
 use crate::index::{IndexerList, IndexerRecord};
@@ -49,6 +50,8 @@ pub struct ClusterConfig {
     /// 0.1.0 did not record them.
     #[serde(default)]
     pub certificates: Vec<CertificateRecord>,
+    #[serde(default, skip_serializing_if = "AuditLog::is_empty")]
+    pub audit_log: AuditLog,
     /// Append-only, so that any later configuration can replay a block.
     #[serde(default)]
     pub rules: Vec<RulesActivation>,
@@ -117,12 +120,38 @@ pub struct TokenRecord {
     pub role: Role,
     /// The BLAKE3 hash of the token's text, which itself is never stored.
     pub secret_hash: [u8; 32],
+    /// If present, it replaces `role`.
+    #[serde(default)]
+    pub scope: Option<Scope>,
+}
+
+impl TokenRecord {
+    pub fn get_scope(&self) -> Scope {
+        self.scope.clone().unwrap_or_else(|| self.role.into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertificateRecord {
     pub name: String,
     pub role: Role,
+    /// If present, it replaces `role`.
+    #[serde(default)]
+    pub scope: Option<Scope>,
+}
+
+impl CertificateRecord {
+    pub fn get_scope(&self) -> Scope {
+        self.scope.clone().unwrap_or_else(|| self.role.into())
+    }
+
+    pub fn get_principal(&self) -> Principal {
+        let name = self.name.clone();
+        match self.scope {
+            Some(_) => Principal::ScopedClient { name },
+            None => Principal::Client { name, role: self.role },
+        }
+    }
 }
 
 /// Each command is idempotent, so a client can resend it.
@@ -211,6 +240,7 @@ impl ClusterConfig {
             assets: Vec::new(),
             tokens: Vec::new(),
             revoked_certificates: Vec::new(),
+            audit_log: AuditLog::default(),
             certificates: Vec::new(),
             indexers: IndexerList::default(),
             id_window_block_count: None,
@@ -299,7 +329,9 @@ impl ClusterConfig {
     pub fn is_certificate_revoked(&self, principal: &Principal) -> bool {
         match principal {
             Principal::Node(id) => self.find_node(*id).is_none(),
-            Principal::Client { name, .. } => self.revoked_certificates.contains(name),
+            Principal::Client { name, .. } | Principal::ScopedClient { name } => {
+                self.revoked_certificates.contains(name)
+            }
         }
     }
 

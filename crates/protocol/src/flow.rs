@@ -91,7 +91,9 @@ impl CredentialFilter {
     pub fn from_principal(principal: &Principal) -> Self {
         let hash = xxh3_64(&match principal {
             Principal::Node(node) => node.0.to_le_bytes().to_vec(),
-            Principal::Client { name, .. } => name.clone().into_bytes(),
+            Principal::Client { name, .. } | Principal::ScopedClient { name } => {
+                name.clone().into_bytes()
+            }
         });
         Self(hash.to_le_bytes().iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
     }

@@ -4,7 +4,9 @@ mod list;
 
 use std::time::Duration;
 
-use mergeledger_types::{AccountId, AssetId, BlockNumber, Lineage, Memo, Partition, PaymentId};
+use mergeledger_types::{
+    AccountId, AssetId, BlockNumber, Denial, Lineage, Memo, Partition, PaymentId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::list::{IndexerList, IndexerRecord};
@@ -205,7 +207,9 @@ pub enum IndexRejection {
     Behind { indexed_block: BlockNumber, min_block: BlockNumber },
     #[error("the indexer follows the lineage {0}, which is not this ledger's")]
     OtherLineage(Lineage),
-    #[error("the client certificate is revoked")]
+    #[error("the request {0}")]
+    Forbidden(Denial),
+    #[error("the client certificate is revoked or has expired")]
     Revoked,
     #[error("the indexer's store failed: {0}")]
     Store(String),

@@ -6,6 +6,7 @@
 
 pub mod admission_window;
 pub mod archive;
+pub mod audit_log;
 pub mod backup;
 pub mod batch;
 mod batch_v1;

@@ -1,5 +1,6 @@
 //! Founding a ledger from a backup, and reading a stopped node's files for one.
 
+use mergeledger_protocol::audit_log::AuditLog;
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::ArchiveState;
@@ -20,6 +21,7 @@ use crate::voter_log::VoterLog;
 pub struct FoundingPermit {
     pub origin: Option<Origin>,
     pub assets: Vec<Asset>,
+    pub audit_log: AuditLog,
     pub archive: ArchiveState,
     pub origin_details: OriginDetails,
 }
@@ -37,6 +39,7 @@ impl FoundingPermit {
         state.archive = Arc::new(self.archive.clone());
         let config = state.edit_config();
         (config.origin, config.assets) = (self.origin, self.assets.clone());
+        config.audit_log = self.audit_log.clone();
         config.earlier_gaps.clone_from(&self.origin_details.earlier_gaps);
         config.unrestorable_blocks.clone_from(&self.origin_details.unrestorable_blocks);
         config.origin_legacy_end_block = self.origin_details.legacy_end_block;

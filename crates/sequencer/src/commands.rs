@@ -2,13 +2,14 @@
 //!
 //! A rejected command changes nothing, and so does the repetition of an accepted one.
 
+use mergeledger_protocol::rules::RulesVersion;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord, describe_removed_node_id,
 };
 use mergeledger_protocol::index::{IndexerList, IndexerRecord};
-use mergeledger_types::{AssetId, NodeId};
+use mergeledger_types::{AssetId, NodeId, Scope};
 
 use crate::ownership::start_sealing;
 use crate::state::State;
@@ -96,6 +97,14 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
         }
         AdminCommand::RecordCertificate(record) => {
             if !state.config.certificates.contains(record) {
+                let mut records = state.config.certificates.iter();
+                if records.any(|it| it.name == record.name && it.scope != record.scope) {
+                    return Err(format!(
+                        "certificate {:?} exists with another scope; choose another name",
+                        record.name
+                    ));
+                }
+                check_scope(state, record.scope.as_ref())?;
                 check_capacity("unrevoked certificates", &list_limited_certificates(state))?;
                 state.edit_config().certificates.push(record.clone());
             }
@@ -146,6 +155,19 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             Ok(())
         }
     }
+}
+
+/// A namespace keeps its IDs forever, so revoked credentials count too.
+fn check_scope(state: &State, scope: Option<&Scope>) -> Result<(), String> {
+    let Some(scope @ Scope { namespace, .. }) = scope else { return Ok(()) };
+    scope.validate()?;
+    if state.config.get_rules_version(state.last_block + 1) < RulesVersion::WALLET {
+        return Err("a scope needs the upgrade of every node; see `mergeledger status`".to_owned());
+    }
+    let mut namespaces = state.config.audit_log.actors.0.iter().map(|it| &it.scope.namespace);
+    namespaces.find(|other| other.collides_with(namespace)).map_or(Ok(()), |other| {
+        Err(format!("namespace {namespace} has the same hash as {other}; choose another name"))
+    })
 }
 
 /// A revocation frees the capacity of its certificates.
@@ -206,6 +228,7 @@ fn create_token(state: &mut State, token: &TokenRecord) -> Result<(), String> {
         Some(existing) if existing == token => Ok(()),
         Some(existing) => Err(format!("token {:?} already exists", existing.name)),
         None => {
+            check_scope(state, token.scope.as_ref())?;
             check_capacity("tokens", &state.config.tokens)?;
             state.edit_config().tokens.push(token.clone());
             Ok(())
@@ -276,7 +299,7 @@ mod tests {
     #[test]
     fn certificates_can_be_rotated_beyond_the_list_limit() {
         let create_record =
-            |index| CertificateRecord { name: format!("c{index}"), role: Role::Pay };
+            |index| CertificateRecord { name: format!("c{index}"), role: Role::Pay, scope: None };
         let issue = |index| AdminCommand::RecordCertificate(create_record(index));
         let mut state = create_final_state();
         let config = state.edit_config();

@@ -52,7 +52,12 @@ pub(crate) fn create_entries() -> Vec<Entry> {
         Entry::Barrier,
         Entry::Register { node: NODE, boot_nonce: 7 },
         Entry::Cut { cut, watermark: BlockNumber(4), digests: Arc::default() },
-        Entry::Command { node: NODE, sequence: 8, command: AdminCommand::RemoveNode(NodeId(2)) },
+        Entry::Command {
+            node: NODE,
+            sequence: 8,
+            command: AdminCommand::RemoveNode(NodeId(2)),
+            author: None,
+        },
         Entry::ChangeMembership(create_initial_state().membership),
         Entry::RaiseBallotFloor(LATER_BALLOT),
         Entry::Move(ShardId(0), MoveStep::Start { destination: NodeId(2) }),

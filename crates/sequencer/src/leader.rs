@@ -16,6 +16,7 @@ use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 
 use crate::admission::AdmissionController;
 use crate::archive::evaluate_vote;
+use crate::audit_log::CommandAuthor;
 use crate::barriers::Barriers;
 use crate::checkpoints::evaluate_checkpoint_vote;
 use crate::command_fence::CommandFence;
@@ -232,7 +233,9 @@ impl Leader {
         if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
             self.placement.delay_moves(context);
         }
-        self.propose_entry(Entry::Command { node, sequence: id.sequence, command });
+        let timestamp_micros = context.unix_micros.max(self.state.last_timestamp_micros);
+        let author = Some(CommandAuthor { name: principal.get_name(), timestamp_micros });
+        self.propose_entry(Entry::Command { node, sequence: id.sequence, command, author });
     }
 
     /// Makes the decisions that are due, and hands all proposals to `member` as one batch.

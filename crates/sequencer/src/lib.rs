@@ -19,6 +19,7 @@ mod admission;
 mod ancestry;
 mod archive;
 mod attestation;
+mod audit_log;
 mod backup;
 mod barriers;
 mod checkpoints;

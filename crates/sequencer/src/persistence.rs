@@ -448,7 +448,8 @@ mod tests {
     #[test]
     fn locked_log_of_a_release_is_refused_on_a_voter_and_discarded_on_a_former_voter() {
         let mut record = create_snapshot_record();
-        let lock = CertificateRecord { name: "\0replay lock ".into(), role: Role::Admin };
+        let lock =
+            CertificateRecord { name: "\0replay lock ".into(), role: Role::Admin, scope: None };
         record.snapshot.as_mut().unwrap().state.edit_config().certificates.push(lock);
         let disk = Arc::new(MemoryDisk::new(0));
         let mut log = WriteQueue::open(disk.clone(), 4096).unwrap().0.idle_write.unwrap().log;

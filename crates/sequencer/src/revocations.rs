@@ -28,7 +28,9 @@ impl Revocations {
     pub fn contains_principal(&self, principal: &Principal) -> bool {
         match principal {
             Principal::Node(node) => self.removed_nodes.contains(node),
-            Principal::Client { name, .. } => self.client_names.contains(name),
+            Principal::Client { name, .. } | Principal::ScopedClient { name } => {
+                self.client_names.contains(name)
+            }
         }
     }
 }
@@ -55,8 +57,10 @@ mod tests {
         let (nodes, interval) = ([1, 2].map(create_record).into(), Duration::from_millis(200));
         let genesis = ClusterConfig::new(ClusterId(1), nodes, 1, ShardCount(1), interval);
         let command = AdminCommand::RevokeCertificate { name: "former".into() };
-        let entries =
-            [Entry::Command { node: NodeId(1), sequence: 1, command }, Entry::DropNode(NodeId(2))];
+        let entries = [
+            Entry::Command { node: NodeId(1), sequence: 1, command, author: None },
+            Entry::DropNode(NodeId(2)),
+        ];
         let tail = entries.map(|entry| LogEntry { term: 1, bytes: entry.encode() }).into();
         let log = VoterLog { tail, ..VoterLog::new(State::new(genesis)) };
 

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ancestry::Ancestry;
 use crate::archive::apply_votes;
+use crate::audit_log::{CommandAuthor, execute_audited_command, update_actors};
 use crate::checkpoints::apply_checkpoint_votes;
-use crate::commands::execute_command;
 use crate::idle_blocks::IdleBlocks;
 use crate::membership::Membership;
 use crate::ownership::{Ownership, record_head};
@@ -60,6 +60,8 @@ pub(crate) enum Entry {
         node: NodeId,
         sequence: u64,
         command: AdminCommand,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        author: Option<CommandAuthor>,
     },
     ChangeMembership(Membership),
     RaiseBallotFloor(Ballot),
@@ -231,12 +233,13 @@ impl State {
 
     pub fn apply_entry(&mut self, entry: &Entry) {
         self.position.index += 1;
+        let config_version = self.config.version;
         match entry {
             Entry::Barrier => {}
             Entry::Cut { cut, watermark, digests } => self.apply_cut(cut, *watermark, digests),
             Entry::Register { node, boot_nonce } => self.register_process(*node, *boot_nonce),
-            Entry::Command { node, sequence, command } => {
-                let result = execute_command(self, command);
+            Entry::Command { node, sequence, command, author } => {
+                let result = execute_audited_command(self, command, author.as_ref());
                 if let Some(registration) = self.registrations.get_mut(node) {
                     registration.last_command_sequence = *sequence;
                     registration.last_command_result = result;
@@ -255,6 +258,9 @@ impl State {
                 let first_block = self.last_block + 1;
                 self.edit_config().rules.push(RulesActivation { version, first_block });
             }
+        }
+        if self.config.version != config_version && !matches!(entry, Entry::Move(..)) {
+            update_actors(self);
         }
     }
 

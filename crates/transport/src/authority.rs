@@ -1,6 +1,6 @@
 //! The certificate authority of a cluster. Clients do not need it, so it is an optional feature.
 
-use mergeledger_types::{ClusterId, Principal};
+use mergeledger_types::{ClusterId, Principal, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
@@ -45,7 +45,7 @@ impl CertificateAuthority {
         let mut server_names = hosts.to_vec();
         match principal {
             Principal::Node(_) => server_names.push(NODE_SERVER_NAME.to_owned()),
-            Principal::Client { .. } => {
+            Principal::Client { .. } | Principal::ScopedClient { .. } => {
                 hosts.iter().try_for_each(|host| check_client_host(host))?
             }
         }
@@ -107,13 +107,14 @@ fn create_distinguished_name(common_name: &str) -> DistinguishedName {
 fn encode_principal(principal: &Principal) -> Result<String, TransportError> {
     match principal {
         Principal::Node(id) => Ok(format!("mergeledger:node/{id}")),
-        Principal::Client { name, role } => {
+        Principal::Client { name, .. } | Principal::ScopedClient { name } => {
             let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte);
             if !(1..=64).contains(&name.len()) || !name.bytes().all(is_allowed) {
                 return Err(TransportError::InvalidCredentials(format!(
                     "name must be 1 to 64 letters, digits or characters of \"-_.@\", got {name:?}"
                 )));
             }
+            let role = principal.find_role().map_or("scoped", Role::as_str);
             Ok(format!("mergeledger:client/{role}/{name}"))
         }
     }
@@ -121,7 +122,7 @@ fn encode_principal(principal: &Principal) -> Result<String, TransportError> {
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_types::{NodeId, Role};
+    use mergeledger_types::NodeId;
     use proptest::prelude::*;
 
     use super::*;
@@ -131,7 +132,8 @@ mod tests {
         #[test]
         fn principal_round_trips(id: u32, name in "[a-zA-Z0-9_.@-]{1,64}", role_index in 0..4usize) {
             let role = Role::ALL[role_index];
-            for principal in [Principal::Node(NodeId(id)), Principal::Client { name, role }] {
+            let scoped = Principal::ScopedClient { name: name.clone() };
+            for principal in [Principal::Node(NodeId(id)), scoped, Principal::Client { name, role }] {
                 let uri = encode_principal(&principal).unwrap();
                 prop_assert_eq!(decode_principal(&uri), Some(principal));
             }

@@ -1,7 +1,8 @@
 //! Credentials, and the encoding of a principal in a certificate.
 //!
 //! The principal is a URI subject alternative name: `mergeledger:node/ID` or
-//! `mergeledger:client/ROLE/NAME`. Certificates do not expire; they are revoked by name.
+//! `mergeledger:client/ROLE/NAME`, where ROLE may be `scoped`.
+//! Certificates do not expire; they are revoked by name.
 
 use std::fmt;
 
@@ -59,7 +60,11 @@ pub(crate) fn decode_principal(uri: &str) -> Option<Principal> {
         ("node", id) => id.parse::<NodeId>().ok().map(Principal::Node),
         ("client", path) => {
             let (role_name, name) = path.split_once('/')?;
-            Some(Principal::Client { name: name.to_owned(), role: role_name.parse().ok()? })
+            let name = name.to_owned();
+            Some(match role_name {
+                "scoped" => Principal::ScopedClient { name },
+                _ => Principal::Client { name, role: role_name.parse().ok()? },
+            })
         }
         _ => None,
     }

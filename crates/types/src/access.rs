@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
-/// Each role includes the permissions of the roles before it.
+/// A fixed set of [actions](crate::Action). Each role includes those of the roles before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -58,6 +58,28 @@ pub enum Principal {
         name: String,
         role: Role,
     },
+    /// A client whose [scope](crate::Scope) is in the cluster's record of `name`. Without that record,
+    /// it has no permission.
+    ScopedClient {
+        name: String,
+    },
+}
+
+impl Principal {
+    pub fn find_role(&self) -> Option<Role> {
+        match self {
+            Self::Node(_) => Some(Role::Admin),
+            Self::Client { role, .. } => Some(*role),
+            Self::ScopedClient { .. } => None,
+        }
+    }
+
+    pub fn get_name(&self) -> String {
+        match self {
+            Self::Node(node) => format!("node/{node}"),
+            Self::Client { name, .. } | Self::ScopedClient { name } => name.clone(),
+        }
+    }
 }
 
 /// A request extension that an HTTP listener adds, and the gateway calls once the token is verified.

@@ -2,6 +2,9 @@
 
 mod access;
 mod account;
+mod account_set;
+mod action;
+mod actor;
 mod binary_form;
 mod family_records;
 mod hold;
@@ -9,6 +12,7 @@ mod host;
 mod ids;
 mod limits_encoding;
 mod lineage;
+mod namespace;
 mod operation;
 mod outcome;
 mod parent_state;
@@ -16,15 +20,20 @@ mod partition;
 mod period;
 mod posting;
 mod record;
+mod scope;
 mod settlement;
 mod settlement_id;
 mod table;
 mod time;
 mod versions;
 mod view;
+mod visibility;
 
 pub use access::{AuthenticationHook, Principal, Role};
 pub use account::{Account, AccountOpening, AssetTotals, Limits, LimitsPatch, ShardSummary};
+pub use account_set::{AccountSet, MAX_ACCOUNT_RANGE_COUNT};
+pub use action::{Action, Actions};
+pub use actor::{Actor, Actors, Credential};
 pub use family_records::{FamilyRecords, PaymentSettlements, list_parent_lookup_ids};
 pub use hold::{Expiry, HeldChange, Hold, MAX_HOLD_SECONDS};
 pub use host::is_loopback_host;
@@ -32,6 +41,7 @@ pub use ids::{
     AccountId, ActorId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId,
 };
 pub use lineage::Lineage;
+pub use namespace::Namespace;
 pub use operation::{
     Body, InvalidOperation, Leg, Legs, MAX_AMOUNT, MAX_LEG_COUNT, MAX_MEMO_BYTES, Memo, Operation,
     SupplyChange, Sweep,
@@ -44,6 +54,7 @@ pub use period::{
 };
 pub use posting::{Posting, Postings, iter_postings};
 pub use record::{DecidedBlock, RecordView, StoredOperation};
+pub use scope::{Denial, Scope};
 pub use settlement::{LegPortion, LegacyState, MAX_EXTRA_LEG_COUNT, Settlement, SettlementAction};
 pub use table::{OperationRow, OperationTable};
 pub use time::{MonotonicTime, PhaseEstimator};

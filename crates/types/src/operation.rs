@@ -5,7 +5,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::{
     Account, AccountId, AccountOpening, AssetId, BodyView, Hold, Limits, LimitsPatch,
-    MAX_EXTRA_LEG_COUNT, MAX_HOLD_SECONDS, MAX_UTC_OFFSET_SECONDS, PaymentId, Role, Settlement,
+    MAX_EXTRA_LEG_COUNT, MAX_HOLD_SECONDS, MAX_UTC_OFFSET_SECONDS, PaymentId, Settlement,
 };
 
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
@@ -250,10 +250,6 @@ impl Body {
 impl Operation {
     pub fn validate(&self) -> Result<(), InvalidOperation> {
         BodyView::from(&self.body).validate_operation(self.id)
-    }
-
-    pub fn get_required_role(&self) -> Role {
-        BodyView::from(&self.body).get_required_role(self.id)
     }
 }
 

@@ -101,6 +101,8 @@ pub enum RefusalReason {
     InvalidPayee,
     /// The parent is from before release 0.5.0. The client repeats the settlement with `legacy`.
     LegacyStateRequired,
+    /// The settlement's actual legs are outside its actor's scope.
+    AccountNotPermitted,
 }
 
 impl RefusalReason {
@@ -123,6 +125,7 @@ impl RefusalReason {
                 | Self::InvalidLeg
                 | Self::InvalidPayee
                 | Self::LegacyStateRequired
+                | Self::AccountNotPermitted
         )
     }
 
@@ -153,6 +156,7 @@ impl RefusalReason {
             Self::InvalidLeg => "invalid_leg",
             Self::InvalidPayee => "invalid_payee",
             Self::LegacyStateRequired => "legacy_state_required",
+            Self::AccountNotPermitted => "account_not_permitted",
         }
     }
 }

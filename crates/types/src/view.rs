@@ -3,7 +3,7 @@
 
 use crate::{
     AccountId, AccountOpening, Body, Hold, InvalidOperation, Leg, Limits, MAX_LEG_COUNT,
-    MAX_MEMO_BYTES, PaymentId, Role, Settlement, SupplyChange, Sweep,
+    MAX_MEMO_BYTES, PaymentId, Settlement, SupplyChange, Sweep,
     operation::{validate_amount, validate_utc_offset},
 };
 
@@ -180,25 +180,6 @@ impl<'a> BodyView<'a> {
             | Self::Transfer { .. }
             | Self::Other(Body::Transfer { .. } | Body::Cancel) => {
                 self.get_legs().iter().any(|leg| predicate(&leg.from) || predicate(&leg.to))
-            }
-        }
-    }
-
-    #[inline]
-    pub fn get_required_role(self, id: PaymentId) -> Role {
-        // These IDs are predictable, and whoever uses one first decides its outcome forever.
-        if id.is_reserved_for_import() {
-            return Role::Admin;
-        }
-        let Self::Other(body) = self else { return Role::Pay };
-        match body {
-            Body::Transfer { .. } | Body::Cancel | Body::Hold(_) | Body::Settlement(_) => Role::Pay,
-            Body::CreateAccount { limits, .. } if *limits == Limits::default() => Role::Pay,
-            Body::Mint(_) | Body::Burn(_) => Role::Mint,
-            // No daily or monthly limit binds a sweep.
-            Body::Sweep(_) => Role::Admin,
-            Body::CreateAccount { .. } | Body::UpdateAccount { .. } | Body::OpenAccount(_) => {
-                Role::Admin
             }
         }
     }

@@ -54,8 +54,10 @@ fn creating_money_or_limits_needs_a_higher_role() {
         (Body::UpdateAccount { account: AccountId(1), patch: LimitsPatch::default() }, Role::Admin),
     ];
     for (body, expected_role) in cases {
-        let get_role =
-            |id| mergeledger_types::Operation { id, body: body.clone() }.get_required_role();
+        let get_role = |id| {
+            let actions = mergeledger_types::BodyView::from(&body).get_required_actions(id);
+            actions.iter_actions().map(|action| action.get_lowest_role()).max().unwrap()
+        };
         let import_id = PaymentId::from_import_step(AccountId(u64::MAX - 5), 3);
         assert_eq!(get_role(import_id), Role::Admin, "{body:?}");
         for id in [0, 7, import_id.0 | 1 << 80, import_id.0 ^ 1 << 63] {

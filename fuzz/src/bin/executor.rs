@@ -42,6 +42,7 @@ fn create_input(ledger: &ShardLedger, shard: ShardId) -> BlockInput {
     let operations = select_operations(&create_operations(u128::from(block.0) << 64), shard);
     let (rules_version, assets) = (RulesVersion::LATEST, [ASSET].into());
     BlockInput {
+        actors: Default::default(),
         block,
         rules_version,
         timestamp_micros: 0,

@@ -38,7 +38,7 @@ pub(crate) struct Tails {
 pub struct TailEnd {
     /// Complete on every shard, and not before the restore point's block.
     pub block: BlockNumber,
-    /// The restore point, with the assets and the last cut of the tails.
+    /// The restore point, with the assets, the audit log and the last cut of the tails.
     pub point: RestorePoint,
     /// The unusable tails that have a later block.
     pub errors: Vec<String>,
@@ -125,6 +125,7 @@ impl Tails {
             }
             point.advance_last_cut(directory.last_cut_block, directory.last_cut_micros);
         }
+        point.audit_log.append_tails(self.directories.values().map(|it| &it.audit_log_tail));
         point.assets.sort_by_key(|asset| asset.first_block);
         point
     }

@@ -6,6 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use mergeledger_archive::{Archive, ArchiveError};
+use mergeledger_protocol::audit_log::AuditLogTail;
 use mergeledger_protocol::config::Asset;
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{
@@ -29,6 +30,8 @@ pub(super) struct TailDirectory {
     pub sections: Vec<Section>,
     /// Those whose first block is not before all sections.
     pub new_assets: Vec<Asset>,
+    #[serde(default)]
+    pub audit_log_tail: AuditLogTail,
     /// No section has a later block.
     pub last_cut_block: BlockNumber,
     pub last_cut_micros: u64,

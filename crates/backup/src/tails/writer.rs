@@ -57,6 +57,7 @@ impl TailWriter {
         let assets = source.config.assets.iter();
         let mut directory = TailDirectory {
             sections: Vec::new(),
+            audit_log_tail: source.config.audit_log.copy_tail(first_block),
             new_assets: assets.filter(|asset| asset.first_block >= first_block).cloned().collect(),
             last_cut_block: source.last_cut.block,
             last_cut_micros: source.last_cut.timestamp_micros,

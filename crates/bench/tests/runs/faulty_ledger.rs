@@ -59,6 +59,7 @@ impl FaultyLedger {
         let newest_block = self.ledger.get_block();
         let response = match request {
             Request::GetTrace(_) => Response::Trace(Vec::new()),
+            Request::GetAuditLog { .. } => Response::AuditLog(Vec::new()),
             Request::Ping => Response::Pong,
             Request::PermitFounding | Request::Restore(_) => Response::Administered,
             Request::Submit { batch, .. } => {
@@ -200,6 +201,7 @@ impl FaultyLedger {
         let assets = self.config.assets.iter().map(|asset| asset.id).collect();
         let block = self.ledger.get_block() + 1;
         let input = BlockInput {
+            actors: Default::default(),
             skipped_indices: Vec::new(),
             block,
             rules_version: RulesVersion::LATEST,

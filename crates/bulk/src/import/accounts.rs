@@ -10,8 +10,8 @@
 use mergeledger_client::{Asset, Client, Consistency, SubmitResult};
 use mergeledger_schema::{FieldError, find_asset, parse_account_id, quote_text};
 use mergeledger_types::{
-    AccountId, AccountOpening, AssetId, Body, Limits, LimitsPatch, MAX_AMOUNT, Operation, Outcome,
-    PaymentId, PeriodLimits, Refusal, RefusalReason, Role, StoredOperation, SupplyChange,
+    AccountId, AccountOpening, AssetId, Body, Denial, Limits, LimitsPatch, MAX_AMOUNT, Operation,
+    Outcome, PaymentId, PeriodLimits, Refusal, RefusalReason, Scope, StoredOperation, SupplyChange,
 };
 
 use super::planner::{Planner, Prediction};
@@ -190,8 +190,8 @@ impl Record for AccountRecord {
         None
     }
 
-    fn get_required_role(&self) -> Role {
-        self.create_opening().get_required_role()
+    fn check_permission(&self, scope: &Scope) -> Result<(), Denial> {
+        scope.check_caller_operation(&self.create_opening())
     }
 
     fn predict_outcome(

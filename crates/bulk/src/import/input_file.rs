@@ -9,7 +9,7 @@ use std::{mem, ops::ControlFlow};
 use futures_util::{Stream, stream};
 use mergeledger_client::Asset;
 use mergeledger_schema::{FieldError, quote_text};
-use mergeledger_types::Role;
+use mergeledger_types::Scope;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -22,8 +22,8 @@ use crate::rows::{Columns, RowReader};
 pub(super) struct InputFile<R: Record> {
     pub options: ImportOptions,
     pub assets: Vec<Asset>,
-    /// The role of the client that submits the rows.
-    role: Role,
+    /// Of the client that submits the rows.
+    scope: Scope,
     /// Empty until the check has ended.
     pub plan: Plan,
     /// Sorted. Every entry with such a key is invalid, because none is more right than another.
@@ -36,13 +36,13 @@ pub(super) struct InputFile<R: Record> {
 }
 
 impl<R: Record> InputFile<R> {
-    pub fn new(options: ImportOptions, assets: Vec<Asset>, role: Role) -> Self {
+    pub fn new(options: ImportOptions, assets: Vec<Asset>, scope: Scope) -> Self {
         let (plan, repeated_keys, version, has_changed, is_stopped) = Default::default();
         let has_forbidden_row = AtomicBool::new(false);
         Self {
             options,
             assets,
-            role,
+            scope,
             plan,
             repeated_keys,
             version,
@@ -181,14 +181,11 @@ impl<R: Record> InputFile<R> {
         RowReader::new(File::open(&self.options.input_path)?, columns)
     }
 
-    /// Rejects a repeated key, and an operation that the role does not allow.
+    /// Rejects a repeated key, and an operation that the scope does not allow.
     fn validate_entry(&self, mut entry: Entry<R>) -> Entry<R> {
-        if let Ok(required_role) = entry.record.as_ref().map(R::get_required_role)
-            && required_role > self.role
-        {
+        if let Ok(Err(denial)) = entry.record.as_ref().map(|it| it.check_permission(&self.scope)) {
             self.has_forbidden_row.store(true, Ordering::Relaxed);
-            let message =
-                format!("needs the role {required_role}, but the profile has {}", self.role);
+            let message = denial.to_string();
             entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
         }
         let is_repeated = |key| self.repeated_keys.binary_search(&key).is_ok();
@@ -220,7 +217,11 @@ mod tests {
             ignored_columns: Vec::new(),
             expected_total: None,
         };
-        let input = Arc::new(InputFile::<AccountRecord>::new(options, Vec::new(), Role::Admin));
+        let input = Arc::new(InputFile::<AccountRecord>::new(
+            options,
+            Vec::new(),
+            mergeledger_types::Role::Admin.into(),
+        ));
         assert_eq!(input.spawn_window_reader().0.concat().await.len(), 2);
         std::fs::write(&file, "id,asset,opening_balance\n7,1,12").unwrap();
 

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::FieldError;
-use mergeledger_types::{AccountId, Body, PaymentId, Role, StoredOperation};
+use mergeledger_types::{AccountId, Body, Denial, PaymentId, Scope, StoredOperation};
 
 use self::entry::Entry;
 use self::input_file::InputFile;
@@ -110,7 +110,7 @@ trait Record: Sized + Send + Sync + 'static {
     fn get_parent(&self) -> Option<PaymentId> {
         None
     }
-    fn get_required_role(&self) -> Role;
+    fn check_permission(&self, scope: &Scope) -> Result<(), Denial>;
     /// `stored` is what the ledger holds under the operation's ID.
     fn predict_outcome(&self, stored: Option<StoredOperation>, planner: &mut Planner)
     -> Prediction;
@@ -146,7 +146,7 @@ async fn import_records<R: Record>(
     on_progress: impl Fn(ImportProgress),
 ) -> Result<ImportReport, BulkError> {
     let config = client.get_current_config().await?;
-    let input = InputFile::<R>::new(options, config.assets.clone(), client.get_role());
+    let input = InputFile::<R>::new(options, config.assets.clone(), client.get_scope().clone());
     let is_netted = config.rules.last().is_some_and(|rules| rules.version.0 >= 2);
     let on_check_progress = |row_count| on_progress(ImportProgress::Checking { row_count });
     let check_file = |input| check::check_file(client, input, is_netted, on_check_progress);

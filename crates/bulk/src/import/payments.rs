@@ -8,7 +8,7 @@ use mergeledger_schema::{
     FieldError, OperationId, find_asset, parse_account_id, parse_amount, quote_text,
 };
 use mergeledger_types::{
-    AccountId, AssetId, Body, BodyView, Hold, Leg, LegPortion, Operation, PaymentId, Role,
+    AccountId, AssetId, Body, BodyView, Denial, Hold, Leg, LegPortion, Operation, PaymentId, Scope,
     Settlement, SettlementAction, StoredOperation, SupplyChange, Sweep,
 };
 use smallvec::smallvec;
@@ -282,8 +282,8 @@ impl Record for PaymentRecord {
         BodyView::from(&self.0.body).get_settlement().map(|settlement| settlement.parent)
     }
 
-    fn get_required_role(&self) -> Role {
-        self.0.get_required_role()
+    fn check_permission(&self, scope: &Scope) -> Result<(), Denial> {
+        scope.check_caller_operation(&self.0)
     }
 
     fn predict_outcome(

@@ -152,7 +152,7 @@ impl ImportReport {
                 }
                 &mut self.invalid
             }
-            RowResult::Submitted(SubmitResult::Forbidden { .. }) => {
+            RowResult::Submitted(SubmitResult::Forbidden(_)) => {
                 self.is_forbidden = true;
                 &mut self.invalid
             }

@@ -5,13 +5,14 @@ use std::{collections::BTreeSet, path::PathBuf};
 use anyhow::ensure;
 use mergeledger_client::{AdminCommand, Client};
 use mergeledger_protocol::{client::REVOCATION_LEASE, config::CertificateRecord};
-use mergeledger_types::{Principal, Role};
+use mergeledger_types::Role;
 use serde_json::json;
 
 use crate::deployment::{Deployment, DeploymentOption, create_profile, write_secret_toml};
 use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
-use crate::output::{Table, print_result};
+use crate::output::print_result;
+use crate::scope::{ListedCredential, ScopeOptions, format_credentials};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -20,9 +21,8 @@ pub enum Arguments {
         /// Identifies the certificate in `revoke`
         #[arg(long)]
         name: String,
-        /// read, pay, mint or admin; each includes those before it
-        #[arg(long)]
-        role: Role,
+        #[command(flatten)]
+        scope: ScopeOptions,
         /// A DNS name or IP address at which `gateway` or `indexer` serves with this profile; repeatable
         #[arg(long = "host", value_name = "NAME")]
         hosts: Vec<String>,
@@ -48,7 +48,10 @@ pub enum Arguments {
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
     match arguments {
-        Arguments::Issue { name, role, hosts, output, deployment } => {
+        Arguments::Issue { name, scope, hosts, output, deployment } => {
+            let (role, scope) = scope.resolve_scope()?;
+            ensure!(hosts.is_empty() || scope.is_none(), "--host takes --role admin, and no scope");
+            let record = CertificateRecord { name: name.clone(), role, scope };
             ensure!(
                 hosts.is_empty() || role == Role::Admin,
                 "--host needs --role admin, got {role}: an HTTPS server receives the tokens of all roles"
@@ -58,27 +61,21 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let is_revoked = config.revoked_certificates.contains(&name);
             ensure!(!is_revoked, "the name {name:?} is revoked; choose another");
             let authority = deployment.load_authority(config.cluster_id)?;
-            let mut profile = create_profile(&authority, &config, &name, role, &hosts)?;
+            let mut profile = create_profile(&authority, &config, &record.get_principal(), &hosts)?;
             profile.lineage = deployment.load_lineage()?;
             let path = output.unwrap_or_else(|| deployment.get_profile_path(&name));
             ensure!(!path.exists(), "{} exists", path.display());
-            let record = CertificateRecord { name: name.clone(), role };
+            let mut value = json!(ListedCredential::new(name, Some(&record.get_scope()), false));
+            value["profile"] = json!(path);
             run_admin_command(&client, AdminCommand::RecordCertificate(record)).await?;
             write_secret_toml(&path, &profile)?;
-            let value = json!({"name": name, "role": role, "profile": path});
+
             print_result(options, &value, format!("wrote the profile {}", path.display()))?;
         }
         Arguments::List(deployment) => {
             let certificates =
                 list_certificates(&client, &deployment.resolve_deployment(options)).await?;
-            let mut table = Table::new(["NAME", "ROLE", "REVOKED"]);
-            for ListedCertificate { name, role, revoked } in &certificates {
-                table.add_row([
-                    &name.escape_debug(),
-                    &role.map_or("unknown", Role::as_str),
-                    revoked,
-                ]);
-            }
+            let table = format_credentials(&certificates);
             print_result(options, &json!({"certificates": certificates}), table)?;
         }
         Arguments::Revoke { name, unlisted, deployment } => {
@@ -91,7 +88,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             );
             let caller = options.load_profile()?.credentials.get_principal()?;
             ensure!(
-                !matches!(caller, Principal::Client { name: own_name, .. } if own_name == name),
+                caller.get_name() != name,
                 "{name:?} is this profile's certificate; revoke it with another admin profile"
             );
             run_admin_command(&client, AdminCommand::RevokeCertificate { name: name.clone() })
@@ -104,30 +101,21 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     Ok(ExitStatus::Success)
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
-struct ListedCertificate {
-    name: String,
-    role: Option<Role>,
-    revoked: bool,
-}
-
 /// Includes the deployment's profiles, because 0.1.0 recorded no certificate in the cluster.
 async fn list_certificates(
     client: &Client,
     deployment: &Deployment,
-) -> anyhow::Result<BTreeSet<ListedCertificate>> {
+) -> anyhow::Result<BTreeSet<ListedCredential>> {
     let config = client.get_current_config().await?;
     let records = [&config.certificates[..], &deployment.list_certificates()].concat();
     let revoked_names = &config.revoked_certificates;
     let unrecorded_names =
         revoked_names.iter().filter(|&name| records.iter().all(|record| record.name != *name));
-    let entries = (records.iter().map(|record| (&record.name, Some(record.role))))
+    let entries = (records.iter().map(|record| (&record.name, Some(record.get_scope()))))
         .chain(unrecorded_names.map(|name| (name, None)));
     Ok(entries
-        .map(|(name, role)| ListedCertificate {
-            name: name.clone(),
-            role,
-            revoked: revoked_names.contains(name),
+        .map(|(name, scope)| {
+            ListedCredential::new(name.clone(), scope.as_ref(), revoked_names.contains(name))
         })
         .collect())
 }

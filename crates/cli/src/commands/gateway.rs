@@ -6,7 +6,7 @@ use anyhow::ensure;
 use mergeledger_gateway::{LazyGateway, limits::BODY_TIMEOUT};
 use mergeledger_server::{GatewayServer, HttpApi};
 use mergeledger_transport::{Credentials, TlsAcceptor, create_https_acceptor, load_https_acceptor};
-use mergeledger_types::{Principal, Role};
+use mergeledger_types::Role;
 
 use crate::deployment::MAX_BLOCK_INTERVAL;
 use crate::exit::{CommandResult, ExitStatus};
@@ -30,9 +30,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     mergeledger_server::ignore_hangup_signal()?;
     let stop_signal = listen_for_stop_signal()?;
     let profile = options.load_profile()?;
-    if let Principal::Client { role, .. } = profile.credentials.get_principal()? {
-        ensure!(role == Role::Admin, "a gateway's profile needs the role admin, but has {role}");
-    }
+    let role = profile.credentials.get_principal()?.find_role();
+    ensure!(
+        role == Some(Role::Admin),
+        "a gateway's profile needs the role admin, but has {}",
+        role.map_or("a scope", Role::as_str)
+    );
     let tls = select_tls_acceptor(&arguments, &profile.credentials)?;
     let client_options = options.create_client_options();
     // The block interval is unknown until the gateway connects.

@@ -4,6 +4,7 @@ mod account;
 mod archive;
 mod asset;
 mod audit;
+mod audit_log;
 mod backup;
 mod bench;
 mod bootstrap;
@@ -100,6 +101,8 @@ pub enum Command {
     Certificate(certificate::Arguments),
     /// Check at one block that limits hold, supply is conserved and replicas agree
     Audit(audit::Arguments),
+    /// List who changed credentials, assets and membership, and when
+    AuditLog,
     /// Create accounts if needed, then run and verify a workload
     Bench(mergeledger_bench::BenchArguments),
     /// Check recorded client histories against the ledger's promises
@@ -154,6 +157,7 @@ impl Command {
             Self::Export(arguments) => export::run_command(options, arguments).await,
             Self::Token(arguments) => token::run_command(options, arguments).await,
             Self::Certificate(arguments) => certificate::run_command(options, arguments).await,
+            Self::AuditLog => audit_log::run_command(options).await,
             Self::Audit(arguments) => audit::run_command(options, arguments).await,
             Self::Bench(arguments) => bench::run_command(options, &arguments).await,
             Self::Check(arguments) => check::run_command(options, &arguments),

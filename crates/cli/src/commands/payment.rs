@@ -98,7 +98,8 @@ async fn print_matches(options: &GlobalOptions, client: Client, reference: u128)
     let mut payments = Vec::new();
     loop {
         let page = index.find_reference(reference, request, Some(block)).await?;
-        payments.extend(page.rows.iter().map(PaymentResponse::from));
+        let actors = client.find_actors(page.rows.iter().map(|row| row.0.actor)).await?;
+        payments.extend(page.rows.iter().map(|row| PaymentResponse::from(row).with_actor(&actors)));
         request.cursor = page.next_cursor;
         if request.cursor.is_none() {
             break;

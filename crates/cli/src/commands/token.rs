@@ -1,14 +1,15 @@
 //! `mergeledger token`.
 
 use anyhow::ensure;
-use mergeledger_client::{AdminCommand, Client};
+use mergeledger_client::{AdminCommand, Client, TokenRecord};
 use mergeledger_gateway::{generate_token, limits::TOKEN_LEASE};
-use mergeledger_types::Role;
+use mergeledger_types::Credential;
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
-use crate::output::{Table, print_result};
+use crate::output::print_result;
+use crate::scope::{ListedCredential, ScopeOptions, format_credentials};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -17,11 +18,10 @@ pub enum Arguments {
         /// Identifies the token in `list` and `revoke`
         #[arg(long)]
         name: String,
-        /// read, pay, mint or admin; each includes those before it
-        #[arg(long)]
-        role: Role,
+        #[command(flatten)]
+        scope: ScopeOptions,
     },
-    /// List the names and roles of the tokens
+    /// List the tokens and their scopes, also the revoked ones
     List,
     /// Revoke a token, and wait until the gateways' cached copies have expired
     Revoke { name: String },
@@ -30,10 +30,14 @@ pub enum Arguments {
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
     match arguments {
-        Arguments::Create { name, role } => {
+        Arguments::Create { name, scope } => {
+            let (role, scope) = scope.resolve_scope()?;
             let (secret, record) = generate_token(&name, role);
+            let record = TokenRecord { scope, ..record };
+            let mut value = json!(ListedCredential::new(name, Some(&record.get_scope()), false));
+            value["token"] = json!(secret);
             run_admin_command(&client, AdminCommand::CreateToken(record)).await?;
-            print_result(options, &json!({"name": name, "role": role, "token": secret}), &secret)?;
+            print_result(options, &value, &secret)?;
         }
         Arguments::List => print_tokens(options, &client).await?,
         Arguments::Revoke { name } => {
@@ -51,10 +55,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 }
 
 async fn print_tokens(options: &GlobalOptions, client: &Client) -> anyhow::Result<()> {
-    let (mut table, mut tokens) = (Table::new(["NAME", "ROLE"]), Vec::new());
-    for token in &client.get_current_config().await?.tokens {
-        table.add_row([&token.name.escape_debug(), &token.role]);
-        tokens.push(json!({"name": token.name, "role": token.role}));
-    }
-    print_result(options, &json!({"tokens": tokens}), table)
+    let config = client.get_current_config().await?;
+    let valid_tokens = (config.tokens.iter())
+        .map(|token| ListedCredential::new(token.name.clone(), Some(&token.get_scope()), false));
+    let revoked_tokens = (config.audit_log.actors.0.iter())
+        .filter(|actor| actor.is_revoked && matches!(actor.credential, Credential::Token { .. }))
+        .map(|actor| ListedCredential::new(actor.get_name(), Some(&actor.scope), true));
+    let tokens = Vec::from_iter(valid_tokens.chain(revoked_tokens));
+    print_result(options, &json!({"tokens": tokens}), format_credentials(&tokens))
 }

@@ -100,8 +100,9 @@ impl Deployment {
         let mut genesis = topology.create_genesis(ClusterId(rand::random()))?;
         let (token, token_record) = mergeledger_gateway::generate_token("admin", Role::Admin);
         genesis.tokens.push(token_record);
-        genesis.certificates =
-            Role::ALL.map(|role| CertificateRecord { name: role.to_string(), role }).into();
+        genesis.certificates = Role::ALL
+            .map(|role| CertificateRecord { name: role.to_string(), role, scope: None })
+            .into();
         let authority = CertificateAuthority::generate(genesis.cluster_id)?;
 
         self.ensure_no_initial_files(genesis.nodes.len())?;
@@ -115,7 +116,8 @@ impl Deployment {
         write_secret_file(&self.get_token_path(), &format!("{token}\n"))?;
         for role in Role::ALL {
             let name = role.as_str();
-            let profile = create_profile(&authority, &genesis, name, role, &[])?;
+            let principal = Principal::Client { name: name.to_owned(), role };
+            let profile = create_profile(&authority, &genesis, &principal, &[])?;
             write_secret_toml(&self.get_profile_path(name), &profile)?;
         }
         for (record, specification) in std::iter::zip(&genesis.nodes, &topology.nodes) {
@@ -173,8 +175,8 @@ impl Deployment {
         let entries = std::fs::read_dir(self.directory.join(".")).into_iter().flatten().flatten();
         let paths = entries.map(|entry| entry.path());
         let read_record = |path| match Profile::load(path).ok()?.credentials.get_principal().ok()? {
-            Principal::Client { name, role } => Some(CertificateRecord { name, role }),
-            Principal::Node(_) => None,
+            Principal::Client { name, role } => Some(CertificateRecord { name, role, scope: None }),
+            Principal::Node(_) | Principal::ScopedClient { .. } => None,
         };
         paths
             .filter(|path| path.extension() == Some("toml".as_ref()))
@@ -197,19 +199,18 @@ impl Deployment {
 pub fn create_profile(
     authority: &CertificateAuthority,
     config: &ClusterConfig,
-    name: &str,
-    role: Role,
+    principal: &Principal,
     https_hosts: &[String],
 ) -> anyhow::Result<Profile> {
     let list_row_seeds =
         |row| config.nodes.iter().filter(move |node| node.row == row).take(SEEDS_PER_ROW);
     let seeds = (0..config.row_count).flat_map(list_row_seeds);
-    let principal = Principal::Client { name: name.to_owned(), role };
+
     Ok(Profile {
         lineage: None,
         region: None,
         seed_addresses: seeds.map(|node| node.address.clone()).collect(),
-        credentials: authority.issue_credentials_for_hosts(&principal, https_hosts)?,
+        credentials: authority.issue_credentials_for_hosts(principal, https_hosts)?,
     })
 }
 

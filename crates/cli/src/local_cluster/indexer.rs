@@ -63,7 +63,9 @@ impl LocalCluster {
         if !profile_path.exists() {
             let config = client.get_cached_config();
             let authority = self.deployment.load_authority(config.cluster_id)?;
-            create_profile(&authority, &config, NAME, Role::Admin, &[HOST.to_owned()])?
+            let principal =
+                mergeledger_types::Principal::Client { name: NAME.into(), role: Role::Admin };
+            create_profile(&authority, &config, &principal, &[HOST.to_owned()])?
                 .save(&profile_path)?;
         }
         let address = match &self.manifest.indexer {

@@ -104,7 +104,8 @@ async fn command_of_a_client_with_an_old_configuration_applies() {
     let client = cluster.connect_client().await;
     cluster.run_json("token create --name shop --role pay");
     cluster.run_json("token revoke shop");
-    let token = TokenRecord { name: "shop".into(), role: Role::Pay, secret_hash: [1; 32] };
+    let token =
+        TokenRecord { name: "shop".into(), role: Role::Pay, secret_hash: [1; 32], scope: None };
     client.administer(AdminCommand::CreateToken(token.clone())).await.unwrap();
     assert!(client.get_cached_config().tokens.contains(&token));
 }

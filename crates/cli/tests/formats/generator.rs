@@ -84,7 +84,12 @@ impl Generator {
             code: code.into(),
             scale: 2,
         };
-        let token = TokenRecord { name: "checkout".into(), role: Role::Pay, secret_hash: [0; 32] };
+        let token = TokenRecord {
+            name: "checkout".into(),
+            role: Role::Pay,
+            secret_hash: [0; 32],
+            scope: None,
+        };
         let commands = ASSETS.into_iter().zip(["XTS", "XXX"]).map(create_asset).chain([
             AdminCommand::CreateToken(token),
             AdminCommand::RevokeCertificate { name: "wallet".into() },

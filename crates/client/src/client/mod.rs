@@ -1,5 +1,6 @@
 //! The asynchronous API: a session, and the path of a call to its driver.
 
+mod access;
 mod administration;
 mod capacity;
 mod reads;
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
 use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS};
 use mergeledger_transport::{Endpoint, TransportError, wait_for_first_lookup};
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal, Role, ShardId};
+use mergeledger_types::{ActorId, BlockNumber, MonotonicTime, NodeId, Role, Scope, ShardId};
 use tokio::sync::oneshot;
 
 use self::capacity::CallerCapacity;
@@ -37,8 +38,10 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Client {
     handle: Arc<Handle>,
     caller: CallerId,
-    /// Limits submissions further than the certificate's role does.
-    max_role: Role,
+    /// The certificate's, or a narrower one.
+    scope: Arc<Scope>,
+    /// The token for which a gateway submits.
+    actor: ActorId,
     capacity: CallerCapacity,
 }
 
@@ -65,15 +68,17 @@ impl Client {
         let convert_error = |error: TransportError| ClientError::Credentials(error.to_string());
         let endpoint = Endpoint::new(&profile.credentials, PROTOCOL_VERSIONS, MAX_FRAME_BYTES)
             .map_err(convert_error)?;
-        let role = match profile.credentials.get_principal().map_err(convert_error)? {
-            Principal::Node(_) => Role::Admin,
-            Principal::Client { role, .. } => role,
-        };
+        let principal = profile.credentials.get_principal().map_err(convert_error)?;
+        let role = principal.find_role().unwrap_or(Role::Admin);
         let preferred_region = options.preferred_region.or_else(|| profile.region.clone());
         let options = ClientOptions { preferred_region, ..options };
         let max_pending_count = options.max_pending_count;
         let SeedAnswer { config, status } =
             query_seeds(&endpoint, profile, options.timeout).await?;
+        let scope =
+            (config.audit_log.actors.find_certificate_scope(&principal)).ok_or_else(|| {
+                ClientError::Credentials("the cluster has no scope for the certificate".into())
+            })?;
         let timeout = options.resolve_timeout(config.block_interval);
         let mut core = ClientCore::new(Arc::new(config), role, options.clone(), rand::random());
         core.record_finished_block(status.finished_block);
@@ -89,19 +94,14 @@ impl Client {
             feed_cache: FeedCache::new(),
             known_voters: Mutex::default(),
         };
-        Ok(Self::from_handle(Arc::new(handle), role))
+        Ok(Self::from_handle(Arc::new(handle), Arc::new(scope), ActorId::NONE))
     }
 
     /// Returns a clone with its own queue of operations, and its own
     /// [`ClientOptions::max_pending_count`]. Under overload, such callers share the client's
     /// throughput max-min fairly, so one's backlog does not delay another.
     pub fn create_caller(&self) -> Self {
-        self.create_caller_with_role(self.max_role)
-    }
-
-    /// Like [`Self::create_caller`]. Each operation that needs more than `role` is forbidden.
-    pub fn create_caller_with_role(&self, role: Role) -> Self {
-        Self::from_handle(Arc::clone(&self.handle), role.min(self.max_role))
+        Self::from_handle(Arc::clone(&self.handle), Arc::clone(&self.scope), self.actor)
     }
 
     /// Ends the pending submissions and the future calls of this caller only, as [`Self::close`]
@@ -117,14 +117,15 @@ impl Client {
         self.handle.drivers.set_submission_lease(expiry_time.into());
     }
 
-    /// Returns the highest role that this client's operations may need.
-    pub fn get_role(&self) -> Role {
-        self.max_role
-    }
-
-    fn from_handle(handle: Arc<Handle>, max_role: Role) -> Self {
+    fn from_handle(handle: Arc<Handle>, scope: Arc<Scope>, actor: ActorId) -> Self {
         let caller = CallerId(handle.next_caller.fetch_add(1, Ordering::Relaxed));
-        Self { caller, max_role, capacity: CallerCapacity::new(handle.max_pending_count), handle }
+        Self {
+            caller,
+            scope,
+            actor,
+            capacity: CallerCapacity::new(handle.max_pending_count),
+            handle,
+        }
     }
 
     /// Returns the newest block in any outcome or answer so far.

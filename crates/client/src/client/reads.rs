@@ -59,7 +59,27 @@ impl Client {
     }
 
     /// `None` is not a refusal: the operation may still be in flight. Only `Cancel` rules that out.
+    /// `ids` are in the client's namespace, and a result has its ledger-wide ID.
     pub async fn find_payments(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        let ids = Vec::from_iter(ids.iter().map(|&id| self.scope.namespace.derive_ledger_id(id)));
+        self.find_ledger_payments(&ids, consistency).await
+    }
+
+    /// Like [`Self::find_payments`], for the ledger-wide IDs of feeds and statements.
+    pub async fn find_ledger_payments(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        let records = self.find_unfiltered_payments(ids, consistency).await?.into_iter();
+        Ok(records.map(|record| self.scope.filter_record(record?)).collect())
+    }
+
+    pub(crate) async fn find_unfiltered_payments(
         &self,
         ids: &[PaymentId],
         consistency: Consistency,

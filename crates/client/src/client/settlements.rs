@@ -11,7 +11,8 @@ use crate::{Client, ClientError, Consistency};
 
 impl Client {
     /// Like [`Self::find_payments`], but also returns each payment's settlements, its remainders
-    /// and, for a hold, its expiry and its status.
+    /// and, for a hold, its expiry and its status. An ID that the client's namespace lacks is taken
+    /// for a ledger-wide one, like the parent of a settlement.
     pub async fn read_settlements(
         &self,
         ids: &[PaymentId],
@@ -36,6 +37,27 @@ impl Client {
         consistency: Consistency,
         convert: fn(PaymentSettlements) -> Option<T>,
     ) -> Result<Vec<Option<T>>, ClientError> {
+        let own_ids =
+            Vec::from_iter(ids.iter().map(|&id| self.scope.namespace.derive_ledger_id(id)));
+        let mut values = self.query_ledger_settlements(&own_ids, consistency, convert).await?;
+        let indices = Vec::from_iter(
+            (0..ids.len()).filter(|&index| values[index].is_none() && own_ids[index] != ids[index]),
+        );
+        if !indices.is_empty() {
+            let ids = Vec::from_iter(indices.iter().map(|&index| ids[index]));
+            let foreign_values = self.query_ledger_settlements(&ids, consistency, convert).await?;
+            indices.into_iter().zip(foreign_values).for_each(|(index, it)| values[index] = it);
+        }
+        Ok(values.into_iter().map(Option::flatten).collect())
+    }
+
+    /// The outer `None` is a payment that the client cannot find.
+    async fn query_ledger_settlements<T>(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+        convert: fn(PaymentSettlements) -> Option<T>,
+    ) -> Result<Vec<Option<Option<T>>>, ClientError> {
         self.check_consistency(consistency)?;
         let block = match consistency.get_minimum_block(self.get_newest_block()) {
             Some(block) => block,
@@ -61,7 +83,7 @@ impl Client {
         ids: &[PaymentId],
         block: BlockNumber,
         convert: fn(PaymentSettlements) -> Option<T>,
-    ) -> Result<Vec<Option<T>>, ClientError> {
+    ) -> Result<Vec<Option<Option<T>>>, ClientError> {
         let mut values = Vec::with_capacity(ids.len());
         for chunk in ids.chunks(MAX_SETTLEMENT_READ_ID_COUNT) {
             let query = Query::ReadSettlements(chunk.to_vec());
@@ -72,7 +94,9 @@ impl Client {
             for payment in payments.iter_mut().flatten().filter(|it| it.needs_legacy_state) {
                 add_legacy_settlements(self, payment, block).await?;
             }
-            values.extend(payments.into_iter().map(|payment| convert(payment?)));
+            values.extend(
+                payments.into_iter().map(|it| self.scope.filter_settlements(it?).map(convert)),
+            );
         }
         Ok(values)
     }

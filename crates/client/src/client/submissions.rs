@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use futures_util::{FutureExt, future::BoxFuture};
-use mergeledger_types::{BlockNumber, Operation, OperationTable, PaymentId, Settlement};
+use mergeledger_types::{
+    ActorId, BlockNumber, Operation, OperationTable, PaymentId, RefusalReason, Settlement,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
+use super::access::map_operations;
 use crate::driver::{ResultChunk, Waiter};
 use crate::legacy_settlements::{LegacyResult, find_legacy_request, settle_legacy_payment};
 use crate::{BatchResult, Client, ClientError, SubmitResult};
@@ -20,18 +23,33 @@ pub struct ResultStream {
     legacy_ids: BTreeMap<u32, PaymentId>,
 }
 
-/// What the settlements of payments from before release 0.5.0 need for their second submission.
+/// What settlements need for a second submission: if the parent is from before release 0.5.0, or is
+/// not in the client's namespace.
 struct PendingSettlements {
     client: Client,
     operations: OperationTable,
+    /// By index, the parents that the caller has stated, where the namespace has changed them.
+    stated_parents: BTreeMap<u32, PaymentId>,
     tasks: JoinSet<(u32, LegacyResult)>,
 }
 
 impl PendingSettlements {
     /// Returns false unless `result` starts a task, which then has the result of operation `index`.
     fn start_task(&mut self, index: u32, result: &SubmitResult) -> bool {
-        let Some(block) = find_legacy_request(result) else { return false };
         let body = self.operations.get_body(&self.operations.get_rows()[index as usize]);
+        if let Some(refusal) = result.get_outcome().and_then(|outcome| outcome.get_refusal())
+            && refusal.reason == RefusalReason::PaymentNotFound
+            && let Some((parent, settlement)) =
+                self.stated_parents.remove(&index).zip(body.get_settlement())
+        {
+            let task = create_foreign_task(
+                self.client.clone(),
+                Settlement { parent, ..settlement.clone() },
+            );
+            self.tasks.spawn(task.map(move |result| (index, result)));
+            return true;
+        }
+        let Some(block) = find_legacy_request(result) else { return false };
         let Some(settlement) = body.get_settlement().filter(|it| it.legacy.is_none()) else {
             return false;
         };
@@ -50,7 +68,29 @@ fn create_legacy_task(
     settle_legacy_payment(client, settlement, block).boxed()
 }
 
+/// Submits `settlement`, whose parent is a ledger-wide ID.
+fn create_foreign_task(client: Client, settlement: Settlement) -> BoxFuture<'static, LegacyResult> {
+    async move {
+        let id = settlement.derive_id();
+        let results =
+            client.submit_ledger_batch([settlement.into_operation()].into_iter().collect()).await;
+        let (result, stored_id) = (results.get_result(0), results.find_legacy_id(0).or(Some(id)));
+        LegacyResult { result, unknown_cause: results.unknown_cause, stored_id }
+    }
+    .boxed()
+}
+
 impl ResultStream {
+    async fn collect_results(mut self, operation_count: usize) -> BatchResult {
+        let mut results = vec![SubmitResult::Unknown; operation_count];
+        while let Some(chunk) = self.next_results().await {
+            for (index, result) in chunk {
+                results[index as usize] = result;
+            }
+        }
+        BatchResult { results, unknown_cause: self.unknown_cause, legacy_ids: self.legacy_ids }
+    }
+
     /// Returns some results, each with its operation's index, or `None` once every operation has
     /// had exactly one. Cancel safe.
     pub async fn next_results(&mut self) -> Option<Vec<(u32, SubmitResult)>> {
@@ -93,15 +133,16 @@ impl Client {
     /// Submits operations, which are unordered and succeed or fail one by one. At
     /// [`crate::ClientOptions::max_pending_count`] it first waits for capacity, for up to the timeout.
     pub async fn submit_batch(&self, operations: OperationTable) -> BatchResult {
-        let mut results = vec![SubmitResult::Unknown; operations.len()];
-        let permit = self.capacity.acquire_permit(operations.len(), self.handle.timeout).await;
-        let mut stream = self.start_submission(operations, permit);
-        while let Some(chunk) = stream.next_results().await {
-            for (index, result) in chunk {
-                results[index as usize] = result;
-            }
-        }
-        BatchResult { results, unknown_cause: stream.unknown_cause, legacy_ids: stream.legacy_ids }
+        let operation_count = operations.len();
+        let permit = self.capacity.acquire_permit(operation_count, self.handle.timeout).await;
+        self.start_submission(operations, permit).collect_results(operation_count).await
+    }
+
+    /// Like [`Self::submit_batch`], for operations that have their ledger-wide IDs and parents.
+    pub(crate) async fn submit_ledger_batch(&self, operations: OperationTable) -> BatchResult {
+        let operation_count = operations.len();
+        let permit = self.capacity.acquire_permit(operation_count, self.handle.timeout).await;
+        self.start_ledger_submission(operations, permit).collect_results(operation_count).await
     }
 
     /// Submits again those of `operations` whose entry in `results` is `Unknown`, and replaces these
@@ -141,13 +182,45 @@ impl Client {
         operations: OperationTable,
         permit: Result<OwnedSemaphorePermit, ClientError>,
     ) -> ResultStream {
+        if self.scope.namespace.is_global() {
+            return self.start_ledger_submission(operations, permit);
+        }
+        let mut stream = self
+            .start_ledger_submission(map_operations(&self.scope.namespace, &operations), permit);
+        let Some(pending) = &mut stream.settlements else { return stream };
+        for (index, (row, mapped_row)) in
+            (0..).zip(operations.get_rows().iter().zip(pending.operations.get_rows()))
+        {
+            let Some(&Settlement { parent, .. }) = operations.get_body(row).get_settlement() else {
+                continue;
+            };
+            stream.legacy_ids.insert(index, mapped_row.id);
+            if self.scope.namespace.derive_ledger_id(parent) != parent {
+                pending.stated_parents.insert(index, parent);
+            }
+        }
+        stream
+    }
+
+    fn start_ledger_submission(
+        &self,
+        mut operations: OperationTable,
+        permit: Result<OwnedSemaphorePermit, ClientError>,
+    ) -> ResultStream {
+        // A table from the feed has the actors of its first submission.
+        if operations.may_have_actors() {
+            operations = operations.iter_operations().collect();
+        }
+        if self.actor != ActorId::NONE {
+            operations.set_actors(0, std::iter::repeat_n(self.actor, operations.len()));
+        }
         let (sender, receiver) = mpsc::unbounded_channel();
         match permit {
             Ok(permit) => {
                 let driver = self.handle.drivers.select_submission_driver(operations.len());
                 let waiter = Waiter::Results { sender, pending_count: operations.len() };
                 driver.start_call(waiter, Some(permit), |core, now| {
-                    let call = core.submit_for_caller(now, self.caller, self.max_role, &operations);
+                    let call = core.submit_for_caller(now, self.caller, &self.scope, &operations);
                     // `close_caller` may have passed this driver since `permit` was acquired.
                     if self.capacity.is_closed() {
                         core.cancel_submissions(now, self.caller);
@@ -165,7 +238,12 @@ impl Client {
         let has_settlement = operations.may_have_other_bodies()
             && operations.get_rows().iter().any(|row| row.id.is_settlement());
         let settlements = has_settlement.then(|| {
-            Box::new(PendingSettlements { client: self.clone(), operations, tasks: JoinSet::new() })
+            Box::new(PendingSettlements {
+                client: self.clone(),
+                operations,
+                stated_parents: BTreeMap::new(),
+                tasks: JoinSet::new(),
+            })
         });
         ResultStream { receiver, unknown_cause: None, settlements, legacy_ids: BTreeMap::new() }
     }

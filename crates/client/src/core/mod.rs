@@ -32,7 +32,7 @@ use std::time::Duration;
 use mergeledger_protocol::client::{Request, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
-    AccountId, BlockNumber, Lineage, MonotonicTime, NodeId, OperationTable, PaymentId, Role,
+    AccountId, BlockNumber, Lineage, MonotonicTime, NodeId, OperationTable, PaymentId, Role, Scope,
     ShardId, StoredOperation,
 };
 use rand::rngs::SmallRng;
@@ -187,21 +187,21 @@ impl ClientCore {
 
     /// The driver provides back-pressure: the core accepts every call.
     pub fn submit(&mut self, now: MonotonicTime, operations: &OperationTable) -> CallId {
-        self.submit_for_caller(now, CallerId::default(), Role::Admin, operations)
+        self.submit_for_caller(now, CallerId::default(), &Role::Admin.into(), operations)
     }
 
-    /// An operation that needs more than `max_role`, or than the certificate's role, is forbidden.
+    /// An operation outside `scope`, or that needs more than the certificate's role, is forbidden.
     pub fn submit_for_caller(
         &mut self,
         now: MonotonicTime,
         caller: CallerId,
-        max_role: Role,
+        scope: &Scope,
         operations: &OperationTable,
     ) -> CallId {
         let (call, deadline) = self.begin_call(now, self.options.timeout);
         let send_batch = |task| self.dispatcher.add_task(task);
         if self.session.submissions.add_call(
-            (caller, max_role),
+            (caller, scope),
             call,
             deadline,
             operations,

@@ -9,8 +9,8 @@ use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, enc
 use mergeledger_protocol::client::{ArchiveReadState, OperationResult, Request};
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_types::{
-    BlockNumber, MonotonicTime, OperationRow, OperationTable, Outcome, RefusalReason, Role,
-    ShardCount, ShardId,
+    Actions, BlockNumber, Denial, MonotonicTime, OperationRow, OperationTable, Outcome,
+    RefusalReason, Role, Scope, ShardCount, ShardId,
 };
 
 use super::calls::{CallTable, Origin, Slot};
@@ -19,7 +19,8 @@ use super::{CallId, CallerId, ClientOutput};
 use crate::{ClientError, SubmitResult};
 
 pub struct Submissions {
-    role: Role,
+    /// Of the certificate's role.
+    actions: Actions,
     shard_count: ShardCount,
     calls: CallTable<Call>,
     /// Indexed by shard. An empty stage is free for any caller.
@@ -56,7 +57,7 @@ impl Submissions {
         let stages = shard_count.iter_shards().map(|_| Vec::new()).collect();
         let is_staged = vec![false; shard_count.to_usize()];
         Self {
-            role,
+            actions: role.into(),
             shard_count,
             is_staged,
             calls: CallTable::default(),
@@ -69,7 +70,7 @@ impl Submissions {
     /// true if the call needs a poll before the next scheduled one.
     pub fn add_call(
         &mut self,
-        (caller, max_role): (CallerId, Role),
+        (caller, scope): (CallerId, &Scope),
         id: CallId,
         deadline: MonotonicTime,
         operations: &OperationTable,
@@ -88,10 +89,10 @@ impl Submissions {
         if operations.is_empty() {
             self.ready_slots.push(slot);
         }
-        let (role, mut has_new_stage) = (self.role.min(max_role), false);
+        let mut has_new_stage = false;
         for (index, row) in operations.get_rows().iter().enumerate() {
             let origin = Origin { slot, index: index as u32 };
-            if let Err(result) = check_operation(role, operations, row) {
+            if let Err(result) = check_operation(self.actions, scope, operations, row) {
                 self.record_results(&[origin], || result.clone());
                 continue;
             }
@@ -357,12 +358,15 @@ fn select_stage(stages: &mut Vec<Stage>, caller: CallerId) -> &mut Stage {
 
 #[inline]
 fn check_operation(
-    role: Role,
+    actions: Actions,
+    scope: &Scope,
     operations: &OperationTable,
     row: &OperationRow,
 ) -> Result<(), SubmitResult> {
     let body = operations.get_body(row);
     body.validate_operation(row.id).map_err(SubmitResult::Invalid)?;
-    let required_role = body.get_required_role(row.id);
-    if role >= required_role { Ok(()) } else { Err(SubmitResult::Forbidden { required_role }) }
+    if let Some(action) = actions.find_missing_action(body.get_required_actions(row.id)) {
+        return Err(SubmitResult::Forbidden(Denial::Action(action)));
+    }
+    scope.check_operation(row.id, body).map_err(SubmitResult::Forbidden)
 }

@@ -254,6 +254,7 @@ impl Task {
             ) => indices.iter().all(|&index| self.has_operation(index)),
             (Request::GetCurrentBlock, Response::CurrentBlock(_))
             | (Request::GetConfig, Response::Config(_))
+            | (Request::GetAuditLog { .. }, Response::AuditLog(_))
             | (Request::Ping, Response::Pong)
             | (Request::Restore(_), Response::Restore(_))
             | (Request::GetTrace(_), Response::Trace(_))

@@ -46,7 +46,7 @@ impl Client {
         if ids.is_empty() {
             return Ok(candidates);
         }
-        let mut parents = self.find_payments(&ids, Consistency::Session).await?.into_iter();
+        let mut parents = self.find_ledger_payments(&ids, Consistency::Session).await?.into_iter();
         let exists = |id: Option<_>| id.filter(|_| parents.next().flatten().is_some());
         Ok(candidates.into_iter().map(exists).collect())
     }
@@ -85,7 +85,8 @@ pub(crate) async fn settle_legacy_payment(
     let (outcome, stored_id) = match chain.find_key(&settlement) {
         None => {
             settlement.legacy = Some(Box::default());
-            let results = client.submit_batch([settlement.into_operation()].into_iter().collect());
+            let results =
+                client.submit_ledger_batch([settlement.into_operation()].into_iter().collect());
             let results = results.await;
             let (result, unknown_cause) = (results.get_result(0), results.unknown_cause);
             return LegacyResult { result, unknown_cause, stored_id: None };
@@ -142,7 +143,7 @@ impl History for ClusterHistory<'_> {
         &self,
         ids: &[PaymentId],
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
-        self.client.find_payments(ids, Consistency::AtLeast(self.block)).await
+        self.client.find_unfiltered_payments(ids, Consistency::AtLeast(self.block)).await
     }
 
     /// `find_payments` would wait for a busy client's next flush slot, once per ancestor.

@@ -8,7 +8,9 @@ use mergeledger_client::{
     AdminCommand, Client, ClientError, ClientOptions, Consistency, FeedPosition, Profile,
     Rejection, SubmitResult,
 };
-use mergeledger_types::{AccountId, AssetId, BlockNumber, NodeId, OperationTable, PaymentId, Role};
+use mergeledger_types::{
+    AccountId, Action, AssetId, BlockNumber, Denial, NodeId, OperationTable, PaymentId, Role,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::fake_cluster::Fault;
@@ -61,7 +63,7 @@ async fn role_comes_from_the_certificate() {
     let client = connect_with_defaults(&server.create_profile(Role::Read)).await.unwrap();
     assert_eq!(
         client.submit(create_transfer(1, 1)).await,
-        SubmitResult::Forbidden { required_role: Role::Pay }
+        SubmitResult::Forbidden(Denial::Action(Action::Transfer))
     );
 }
 

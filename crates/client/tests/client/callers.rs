@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use mergeledger_client::core::CallerId;
 use mergeledger_client::{Rejection, SubmitResult};
-use mergeledger_types::{NodeId, PaymentId, Role};
+use mergeledger_types::{Action, Denial, NodeId, PaymentId, Role};
 
 use crate::fake_cluster::Fault;
 use crate::fake_ledger::{create_transfer, create_transfers};
@@ -56,7 +56,7 @@ async fn caller_submits_nothing_above_its_role_or_after_it_is_closed() {
     let server = FakeServer::start().await;
     let client = server.connect_client().await;
     let reader = client.create_caller_with_role(Role::Read).create_caller_with_role(Role::Admin);
-    let expected = SubmitResult::Forbidden { required_role: Role::Pay };
+    let expected = SubmitResult::Forbidden(Denial::Action(Action::Transfer));
     assert_eq!(reader.submit(create_transfer(1, 1)).await, expected);
 
     let caller = client.create_caller();

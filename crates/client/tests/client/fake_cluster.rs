@@ -220,6 +220,7 @@ impl FakeCluster {
             | Request::AdministerAt { .. }
             | Request::Restore(_)
             | Request::PermitFounding
+            | Request::GetAuditLog { .. }
             | Request::GetTrace(_) => {
                 Response::Rejected(Rejection::Invalid("unsupported command".into()))
             }

@@ -96,8 +96,12 @@ impl Harness {
     }
 
     pub fn submit_operations(&mut self, operations: &OperationTable) -> CallId {
-        let call =
-            self.core.submit_for_caller(self.get_time(), self.caller, Role::Admin, operations);
+        let call = self.core.submit_for_caller(
+            self.get_time(),
+            self.caller,
+            &Role::Admin.into(),
+            operations,
+        );
         let results = vec![None; operations.len()];
         self.submissions
             .insert(call, Submission { start_millis: self.now_millis, end_millis: None, results });

@@ -5,8 +5,9 @@ use std::time::Duration;
 use mergeledger_client::{ClientError, ClientOptions, Consistency, Rejection, SubmitResult};
 use mergeledger_protocol::client::{OperationResult, Response, ResponseFrame};
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, InvalidOperation, Leg, MAX_AMOUNT, NodeId, Operation,
-    OperationTable, Outcome, PaymentId, Refusal, RefusalReason, Role, SupplyChange,
+    AccountId, Action, AssetId, BlockNumber, Body, Denial, InvalidOperation, Leg, MAX_AMOUNT,
+    NodeId, Operation, OperationTable, Outcome, PaymentId, Refusal, RefusalReason, Role,
+    SupplyChange,
 };
 
 use crate::fake_cluster::Fault;
@@ -48,7 +49,7 @@ fn malformed_or_forbidden_operation_fails_alone() {
             Body::create_transfer(vec![leg; 17]),
             SubmitResult::Invalid(InvalidOperation::LegCount(17)),
         ),
-        (Body::Mint(mint), SubmitResult::Forbidden { required_role: Role::Mint }),
+        (Body::Mint(mint), SubmitResult::Forbidden(Denial::Action(Action::Mint))),
     ];
     for (body, expected) in cases {
         let mut harness = Harness::with_role(3, Role::Pay);
@@ -80,7 +81,7 @@ fn calls_without_valid_operations_end_without_a_frame() {
     assert_eq!(harness.run_submission(&OperationTable::default()), []);
     assert_eq!(
         harness.run_submission(&create_transfers(0..1)),
-        [SubmitResult::Forbidden { required_role: Role::Pay }]
+        [SubmitResult::Forbidden(Denial::Action(Action::Transfer))]
     );
     assert!(harness.sent_frames.is_empty());
 }

@@ -73,6 +73,7 @@ impl Worker<'_> {
             let operations = generate_operations(*shard, block);
             sample.operation_count += operations.len();
             let input = BlockInput {
+                actors: Default::default(),
                 block,
                 rules_version: self.rules_version,
                 timestamp_micros: 1_800_000_000_000_000 + block.0 * 200_000,

@@ -1,8 +1,8 @@
 //! Decides, when a block is staged, which holds, settlements and expiries send demands.
 
 use mergeledger_types::{
-    Body, Hold, ParentState, PaymentId, Refusal, RefusalReason, Settlement, SettlementAction,
-    ShardCount,
+    Actors, Body, Hold, ParentState, PaymentId, Refusal, RefusalReason, Scope, Settlement,
+    SettlementAction, ShardCount,
 };
 
 use super::family::{
@@ -30,6 +30,7 @@ pub struct PlanInput<'a> {
     pub holds: &'a HoldTable,
     pub timestamp_micros: u64,
     pub max_open_hold_count: u32,
+    pub actors: &'a Actors,
     pub shard_count: ShardCount,
     pub seed: HashSeed,
     pub find_parent_state: FindParentState<'a>,
@@ -117,6 +118,7 @@ impl SettlementPlan {
                 _ => {
                     let settlement = get_settlement(worklist, position);
                     if sole_flags.next() == Some(true)
+                        && find_scope(input.actors, worklist, position).is_none()
                         && let Some(hold) = holds.find_hold(settlement.parent)
                         && timestamp_micros < hold.expires_at_micros
                     {
@@ -207,7 +209,7 @@ impl SettlementPlan {
 
     fn admit_family(
         &mut self,
-        PlanInput { worklist, timestamp_micros, find_parent_state, .. }: PlanInput,
+        PlanInput { worklist, timestamp_micros, find_parent_state, actors, .. }: PlanInput,
         open_hold: Option<OpenHold>,
         positions: impl Iterator<Item = Position>,
         deltas: &mut PlannedDeltas,
@@ -219,7 +221,12 @@ impl SettlementPlan {
             positions.retain(|&position| {
                 match find_parent_state(get_settlement(worklist, position)) {
                     Ok(found_state) => _ = state.get_or_insert(close_hold(found_state)),
-                    Err(reason) => {
+                    Err(mut reason) => {
+                        if let Some(scope) = find_scope(actors, worklist, position)
+                            && !scope.owns_id(get_settlement(worklist, position).parent)
+                        {
+                            reason = RefusalReason::PaymentNotFound;
+                        }
                         dispositions.push((position, create_refusal(reason)));
                         return false;
                     }
@@ -232,7 +239,10 @@ impl SettlementPlan {
             (Reservations::new(&state, timestamp_micros), self.members.len());
         for position in positions {
             let settlement = get_settlement(worklist, position);
-            match reservations.admit_settlement(settlement) {
+            let permission = find_scope(actors, worklist, position).map_or(Ok(()), |scope| {
+                scope.plan_settlement(&state, settlement, timestamp_micros).map(drop)
+            });
+            match permission.and_then(|()| reservations.admit_settlement(settlement)) {
                 Ok((admission, legs)) => {
                     let (age, mut void_link) = (worklist.get_item(position).age, 0);
                     if admission == Admission::Reserved || is_release(&state, settlement) {
@@ -264,6 +274,12 @@ fn mark_unique_ids(ids: &[PaymentId], seed: HashSeed) -> Vec<bool> {
         (flags[index], flags[first_use as usize]) = (false, false);
     }
     flags
+}
+
+/// Returns the scope of the operation's actor, if it has account ranges.
+fn find_scope<'a>(actors: &'a Actors, worklist: Worklist, position: Position) -> Option<&'a Scope> {
+    let (table, index) = worklist.locate_position(position);
+    actors.find_ranged_scope(table.get_actor(index))
 }
 
 /// A hold that is due counts as expired, also if a backlog delays its release to a later block.

@@ -8,6 +8,7 @@ use mergeledger_executor::*;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
+use mergeledger_types::{Actor, Actors, Credential, Role};
 
 use crate::operations::*;
 
@@ -140,7 +141,14 @@ impl Row {
     /// Splits the next block by shard, and adds the history hits.
     pub fn build_inputs(&self, operations: &[Operation]) -> Vec<BlockInput> {
         let block = self.get_block() + 1;
+        let actor = Actor {
+            credential: Credential::Token { name: "test".into() },
+            scope: Role::Admin.into(),
+            first_block: BlockNumber(0),
+            is_revoked: false,
+        };
         let empty_input = BlockInput {
+            actors: Actors(vec![actor; self.actor.0 as usize].into()),
             block,
             rules_version: if block < self.first_netting_block {
                 RulesVersion::FIRST

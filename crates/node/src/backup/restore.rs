@@ -135,10 +135,16 @@ impl Restore {
         match &self.stage {
             Stage::Absent => Ok(FoundingPermit::default()),
             Stage::Complete(request) => {
-                let RestoreRequest { origin, origin_details, assets, archive, .. } =
+                let RestoreRequest { origin, origin_details, assets, audit_log, archive, .. } =
                     *request.clone();
                 let origin_details = origin_details.unwrap_or_default();
-                Ok(FoundingPermit { origin: Some(origin), assets, archive, origin_details })
+                Ok(FoundingPermit {
+                    origin: Some(origin),
+                    assets,
+                    audit_log,
+                    archive,
+                    origin_details,
+                })
             }
             _ => Err(Rejection::Invalid(
                 "a restore is incomplete; repeat it, or empty the data directories".to_owned(),

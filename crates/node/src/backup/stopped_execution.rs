@@ -59,6 +59,7 @@ pub fn execute_stopped_block(
             cut: Arc::clone(cut),
             entries: entries.iter().cloned().map(EntrySource::from).collect(),
             assets: crate::sequencer_view::list_assets(config, block),
+            actors: config.audit_log.actors.clone(),
             rules_version: config.get_rules_version(block),
             cap_window: config.find_cap_window(block, cut.timestamp_micros),
             id_window: config.get_id_window(block),

@@ -321,8 +321,11 @@ mod tests {
         let address = ReplyAddress { connection: 1, request: 1 };
         let part =
             BatchPart::from_batch(address, bytes.into(), &operations, 0, MonotonicTime::default());
-        let source =
-            ParentSource { legacy_end_block: BlockNumber(0), find_open_holds: &|_| Vec::new() };
+        let source = ParentSource {
+            legacy_end_block: BlockNumber(0),
+            find_open_holds: &|_| Vec::new(),
+            actors: Default::default(),
+        };
         check_ids(&store, &source, vec![part], BlockNumber(2), LookupScope::Disk)
     }
 

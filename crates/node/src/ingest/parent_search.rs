@@ -10,8 +10,8 @@ use std::ops::RangeInclusive;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{
-    BlockNumber, Body, FamilyRecords, OperationTable, ParentState, PaymentId, Refusal,
-    RefusalReason, Settlement, StoredOperation, list_parent_lookup_ids,
+    Actors, BlockNumber, Body, FamilyRecords, OperationTable, ParentState, PaymentId, Refusal,
+    RefusalReason, Scope, Settlement, StoredOperation, list_parent_lookup_ids,
 };
 
 use super::id_check::LookupScope;
@@ -20,6 +20,7 @@ use super::id_check::LookupScope;
 pub(crate) struct ParentSource<'a> {
     /// See `ClusterConfig::find_legacy_end_block`.
     pub legacy_end_block: BlockNumber,
+    pub actors: Actors,
     /// Returns any of the given IDs that are open holds at or after the last searched block.
     pub find_open_holds: &'a dyn Fn(&[PaymentId]) -> Vec<PaymentId>,
 }
@@ -62,7 +63,8 @@ impl ParentSearch<'_> {
                 results[index] = Some(OperationResult::Deferred);
                 continue;
             }
-            match self.find_newer_state(settlement, &records) {
+            let scope = self.source.actors.find_ranged_scope(operations.get_actor(index));
+            match self.find_newer_state(settlement, scope, &records) {
                 Ok(state) => states.extend(state.map(|state| (index, state))),
                 Err(reason) => {
                     results[index] =
@@ -78,10 +80,18 @@ impl ParentSearch<'_> {
     fn find_newer_state(
         &self,
         settlement: &Settlement,
+        scope: Option<&Scope>,
         records: &FamilyRecords,
     ) -> Result<Option<ParentState>, RefusalReason> {
         let settled_state = records.find_settled_state(settlement.parent);
         let Some(parent) = records.find_record(settlement.parent) else { return Ok(settled_state) };
+        // Any other refusal would reveal that the parent exists.
+        let body = parent.to_view().body;
+        if scope
+            .is_some_and(|it| !it.is_party(settlement.parent, |is_own| body.names_account(is_own)))
+        {
+            return Err(RefusalReason::PaymentNotFound);
+        }
         let mut state = ParentState::from_record(parent)?;
         if let Some(state) = &mut state
             && may_have_legacy_settlements(parent, self.source.legacy_end_block)

@@ -1,8 +1,8 @@
-//! The only check of a batch's content and of the caller's role. Execution trusts its result.
+//! The only check of a batch's content and of the caller's scope. Execution trusts its result.
 
 use mergeledger_protocol::batch::decode_batch;
 use mergeledger_protocol::client::Rejection;
-use mergeledger_types::{Body, OperationTable, Role, ShardCount, ShardId};
+use mergeledger_types::{ActorId, Body, OperationTable, Scope, ShardCount, ShardId};
 
 /// Larger than any batch of valid operations.
 const MAX_BATCH_BYTES: usize = 16 << 20;
@@ -14,13 +14,14 @@ pub(crate) struct BatchValidator {
 }
 
 impl BatchValidator {
-    /// Returns the operations of `batch`.
-    pub fn validate_batch(
+    /// Returns the operations of `batch`. `find_token_scope` gets the actor that it names, if any.
+    pub fn validate_batch<'a>(
         &mut self,
         mut batch: &[u8],
         shard: ShardId,
         shard_count: ShardCount,
-        role: Role,
+        scope: &'a Scope,
+        find_token_scope: impl FnOnce(ActorId) -> Result<&'a Scope, Rejection>,
     ) -> Result<&OperationTable, Rejection> {
         if batch.len() > MAX_BATCH_BYTES {
             return Err(Rejection::Invalid(format!("batch exceeds {MAX_BATCH_BYTES} bytes")));
@@ -33,23 +34,27 @@ impl BatchValidator {
                 "a request must hold exactly one non-empty batch".into(),
             ));
         }
-        if self.operations.may_have_actors() {
-            return Err(Rejection::Invalid("a submitted batch must not name an actor".into()));
+        let actor = self.operations.get_actor(0);
+        if self.operations.may_have_actors()
+            && (1..self.operations.len()).any(|index| self.operations.get_actor(index) != actor)
+        {
+            return Err(Rejection::Invalid(
+                "a submitted batch must not name several actors".into(),
+            ));
         }
-        let mut required_role = Role::Pay;
+        let scope = if actor == ActorId::NONE { scope } else { find_token_scope(actor)? };
+        let mut permission = Ok(());
         for row in self.operations.get_rows() {
             let id = row.id;
             let body = self.operations.get_body(row);
-            required_role = required_role.max(body.get_required_role(id));
+            permission = permission.and(scope.check_operation(id, body));
             body.validate_operation(id)
                 .map_err(|error| Rejection::Invalid(format!("operation {id}: {error}")))?;
             if shard_count.get_payment_shard(id) != shard {
                 return Err(Rejection::Invalid(format!("operation {id} is not of shard {shard}")));
             }
         }
-        if role < required_role {
-            return Err(Rejection::Forbidden { required_role });
-        }
+        permission.map_err(Rejection::Forbidden)?;
         Ok(&self.operations)
     }
 }

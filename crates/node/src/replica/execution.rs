@@ -303,6 +303,7 @@ impl Execution {
             cut,
             entries,
             assets,
+            actors: context.feed.config.audit_log.actors.clone(),
             rules_version,
             cap_window,
             id_window,

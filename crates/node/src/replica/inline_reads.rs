@@ -22,6 +22,7 @@ impl OpenShard {
         let Query::ReadAccounts(ids) = &query.query else { return false };
         let cost_sum = *inline_cost_sum + query.estimate_cost();
         if cost_sum > MAX_INLINE_COST_SUM
+            || query.scope.is_some()
             || query.get_required_block() > self.execution.get_finished_block()
             || self.held_answers.is_stalled(context)
         {

@@ -12,7 +12,8 @@ use mergeledger_protocol::client::{
 };
 use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{
-    BlockNumber, FamilyRecords, MonotonicTime, PaymentId, StoredOperation, list_parent_lookup_ids,
+    BlockNumber, FamilyRecords, MonotonicTime, PaymentId, Scope, StoredOperation,
+    list_parent_lookup_ids,
 };
 
 use self::settlements::read_settlements;
@@ -42,6 +43,8 @@ pub(crate) struct PendingQuery {
     pub lookup: Option<Box<PartialLookup>>,
     /// The state of a `Summarize` between its tasks.
     pub summary: Option<Box<PartialSummary>>,
+    /// `None` if the caller may read all accounts.
+    pub scope: Option<Arc<Scope>>,
 }
 
 /// The state of a `FindPayments` or a `ReadSettlements` between its tasks.
@@ -273,6 +276,11 @@ fn answer_query(
                 return Ok(Some(Response::Rejected(Rejection::BlocksLost(blocks))));
             }
             let (mut blocks, last_block) = result?;
+            // Before the selection, which must not depend on a hidden leg.
+            if let Some(scope) = &pending.scope {
+                blocks.iter_mut().for_each(|decided| *decided = scope.filter_block(decided));
+                blocks.retain(|decided| !decided.operations.is_empty());
+            }
             if !accounts.is_empty() {
                 blocks.iter_mut().for_each(|decided| *decided = decided.select_accounts(accounts));
                 blocks.retain(|decided| !decided.operations.is_empty());
@@ -284,9 +292,32 @@ fn answer_query(
         }
     };
     Ok(Some(match answer {
-        Some(answer) => Response::Answer { block, answer },
+        Some(mut answer) => {
+            if let Some(scope) = &pending.scope {
+                filter_answer(&mut answer, scope);
+            }
+            Response::Answer { block, answer }
+        }
         None => Response::Rejected(Rejection::BlockTooOld { newest_block }),
     }))
+}
+
+fn filter_answer(answer: &mut Answer, scope: &Scope) {
+    match answer {
+        Answer::Accounts(accounts) => {
+            accounts.iter_mut().for_each(|it| _ = it.take_if(|it| !scope.can_read_account(it.id)))
+        }
+        Answer::AccountPage { accounts, .. } => accounts.retain(|it| scope.can_read_account(it.id)),
+        Answer::Payments(records) => records
+            .iter_mut()
+            .for_each(|it| *it = it.take().and_then(|record| scope.filter_record(record))),
+        Answer::Settlements(lists) => lists
+            .iter_mut()
+            .for_each(|it| *it = it.take().and_then(|list| scope.filter_settlements(list))),
+        // Blocks are filtered before they are encoded.
+        Answer::ExportedBlocks { .. } | Answer::Pinned | Answer::BlockTime(_) => {}
+        Answer::Summary(_) | Answer::HistoryHash(_) => unreachable!("the query needs all accounts"),
+    }
 }
 
 fn advance_lookup(

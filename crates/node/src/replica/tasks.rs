@@ -97,9 +97,10 @@ impl Replica {
         let (parts, shard) =
             (take_parts(&mut self.streams.intake, block)?, Arc::clone(&open.shard));
         let legacy_end_block = context.feed.config.find_legacy_end_block();
+        let actors = context.feed.config.audit_log.actors.clone();
         Some(self.create_task(Box::new(move || {
             let find_open_holds = &|ids: &[PaymentId]| shard.find_open_holds(ids, block, scope);
-            let source = ParentSource { legacy_end_block, find_open_holds };
+            let source = ParentSource { legacy_end_block, find_open_holds, actors };
             ReplicaEvent::IdsChecked(Box::new(check_ids(
                 &shard.store,
                 &source,

@@ -24,7 +24,23 @@ impl PaymentLookupResponse {
         consistency: Consistency,
     ) -> Result<Self, ClientError> {
         let payment_ids = Vec::from_iter(ids.iter().map(|id| id.id));
-        let payments = client.find_payments(&payment_ids, consistency).await?;
+        let mut payments = client.find_payments(&payment_ids, consistency).await?;
+        let namespace = &client.get_scope().namespace;
+        // Only a UUID can be a ledger-wide ID. Any other string is the caller's own key.
+        let indices = Vec::from_iter((0..ids.len()).filter(|&index| {
+            let OperationId { id, text } = &ids[index];
+            payments[index].is_none()
+                && namespace.derive_ledger_id(*id) != *id
+                && text.parse() == Ok(*id)
+        }));
+        if !indices.is_empty() {
+            let ledger_ids = Vec::from_iter(indices.iter().map(|&index| payment_ids[index]));
+            let records = client.find_ledger_payments(&ledger_ids, consistency).await?;
+            indices.into_iter().zip(records).for_each(|(index, record)| payments[index] = record);
+        }
+        let actors = client
+            .find_actors(Vec::from_iter(payments.iter().flatten().map(|it| it.actor)))
+            .await?;
         let found = Vec::from_iter(payments.iter().flatten());
         let is_hold = |stored: &StoredOperation| {
             matches!(stored.operation.body, Body::Hold(_)) && stored.outcome.get_refusal().is_none()
@@ -46,8 +62,9 @@ impl PaymentLookupResponse {
                 continue;
             };
             let (timestamp_micros, legacy_parent) = details.next().expect("each has its details");
-            let mut payment =
-                PaymentResponse::new(Some(text), &stored).with_timestamp(timestamp_micros);
+            let mut payment = PaymentResponse::new(Some(text), &stored)
+                .with_timestamp(timestamp_micros)
+                .with_actor(&actors);
             if let Some(parent) = legacy_parent {
                 payment.settled_payment_id = Some(parent.to_string());
             }

@@ -1,6 +1,7 @@
 //! Results, accounts and stored operations as callers read them in JSON.
 
 mod account;
+mod audit_event;
 mod entry;
 mod lookup;
 mod payment;
@@ -8,6 +9,7 @@ mod result;
 mod settlement;
 
 pub use account::{AccountListResponse, AccountResponse, AssetResponse};
+pub use audit_event::AuditEventResponse;
 pub use entry::{BalanceResponse, EntryResponse};
 pub use lookup::PaymentLookupResponse;
 pub use payment::{LegResponse, PaymentResponse};

@@ -1,8 +1,8 @@
 //! A stored operation with its outcome.
 
 use mergeledger_types::{
-    Account, BlockNumber, Body, BodyView, CallerData, Expiry, Hold, HoldStatus, Leg, Lineage,
-    Posting, Settlement, SettlementAction, StoredOperation, iter_postings,
+    Account, ActorId, Actors, BlockNumber, Body, BodyView, CallerData, Expiry, Hold, HoldStatus,
+    Leg, Lineage, Posting, Settlement, SettlementAction, StoredOperation, iter_postings,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -146,6 +146,11 @@ pub struct PaymentResponse {
     /// The UUID of a settlement's parent. Settlements of releases 0.3.0 and 0.4.0 have it only in lookups.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settled_payment_id: Option<String>,
+    /// The name of the credential that submitted it. Absent for an expiry, and before release 0.5.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub actor: Option<String>,
+    #[serde(skip)]
+    pub actor_id: ActorId,
     /// Only in the feed of a restored ledger, after the restored blocks: that ledger's lineage.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -205,12 +210,18 @@ impl PaymentResponse {
             key: None,
             released_amount: None,
             settled_payment_id: None,
+            actor: None,
+            actor_id: stored.actor,
             lineage: None,
         };
         let data = BodyView::from(&operation.body).get_caller_data();
         response.set_caller_data(data);
         response.set_body(&operation.body, stored.actual_legs.as_deref());
         response
+    }
+
+    pub fn with_actor(self, actors: &Actors) -> Self {
+        Self { actor: actors.find_actor(self.actor_id).map(|actor| actor.get_name()), ..self }
     }
 
     pub fn with_timestamp(mut self, timestamp_micros: u64) -> Self {

@@ -73,9 +73,9 @@ impl ResultResponse {
                 Self { replayed: *is_replay, ..Self::from_outcome(id, outcome) }
             }
             SubmitResult::Invalid(error) => Self::from_error(id, error.clone().into()),
-            SubmitResult::Forbidden { required_role } => Self {
-                reason: Some("forbidden"),
-                message: Some(format!("needs the role {required_role}")),
+            SubmitResult::Forbidden(denial) => Self {
+                reason: Some(denial.get_code()),
+                message: Some(denial.to_string()),
                 ..Self::from_status(id, Status::Invalid)
             },
             SubmitResult::Unknown => Self::from_status(id, Status::Unknown),
@@ -147,6 +147,9 @@ impl ResultResponse {
 pub fn describe_settlement_refusal(reason: RefusalReason) -> &'static str {
     match reason {
         RefusalReason::ExceedsPayment => "the remainder is 0, or less than the amount",
+        RefusalReason::AccountNotPermitted => {
+            "the settlement's legs are outside the credential's ranges"
+        }
         RefusalReason::HoldExpired => "the hold has expired",
         RefusalReason::TooManySettlements => {
             "the payment has the most settlements; a further one must take the whole remainder"

@@ -1,8 +1,8 @@
 //! The result of a single settlement, and the settlements of a payment.
 
-use mergeledger_client::{Client, ClientError, Consistency};
+use mergeledger_client::{Client, ClientError, Consistency, Rejection};
 use mergeledger_types::{
-    BlockNumber, Body, LegPortion, Outcome, ParentState, PaymentId, PaymentSettlements,
+    BlockNumber, Body, LegPortion, Outcome, ParentLeg, ParentState, PaymentId, PaymentSettlements,
     RefusalReason, Settlement, SettlementAction,
 };
 use serde::Serialize;
@@ -63,8 +63,17 @@ impl SettlementResponse {
         id: PaymentId,
         block: BlockNumber,
     ) -> Result<(), ClientError> {
-        let stored = client.find_payments(&[id], Consistency::AtLeast(block)).await?.pop();
-        let stored = stored.flatten().ok_or(ClientError::UnexpectedResponse)?;
+        let stored = match client.find_payments(&[id], Consistency::AtLeast(block)).await {
+            Err(ClientError::Rejected(Rejection::Forbidden(_))) => None,
+            result => result?.pop().flatten(),
+        };
+        let Some(stored) = stored else {
+            // The credential may settle what it may not read.
+            self.result.id = Some(id.to_string());
+            return (!client.get_scope().can_read_all())
+                .then_some(())
+                .ok_or(ClientError::UnexpectedResponse);
+        };
         let PaymentResponse { id, legs, released_amount, .. } = PaymentResponse::new(None, &stored);
         (self.result.id, self.legs, self.released_amount) =
             (Some(id), legs.into_vec(), released_amount);
@@ -112,6 +121,8 @@ pub struct SettlementListResponse {
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct PaymentLegResponse {
+    /// Its index in a settlement. The list omits the legs that the token may not read.
+    pub leg: u16,
     #[schema(value_type = String)]
     pub from: Decimal<u64>,
     /// Null for a hold that binds no payee.
@@ -150,16 +161,29 @@ impl SettlementListResponse {
                 legs.iter().map(|leg| (leg.from, Some(leg.to), leg.amount)).collect()
             }
         };
-        let legs = legs.into_iter().zip(&state.legs).map(|((from, to, amount), leg)| {
+        let parent_legs = (0..).zip(&state.legs).filter(|(_, leg)| **leg != ParentLeg::HIDDEN);
+        let legs = legs.into_iter().zip(parent_legs).map(|((from, to, amount), (index, leg))| {
             let (payer, remainder) = (Decimal(leg.payer.0), Decimal(leg.remainder));
-            PaymentLegResponse { from, to, amount, asset: leg.asset.0, payer, remainder }
+            PaymentLegResponse {
+                leg: index,
+                from,
+                to,
+                amount,
+                asset: leg.asset.0,
+                payer,
+                remainder,
+            }
         });
         let blocks = settlements.iter().map(|stored| stored.outcome.get_block());
         let block = blocks.fold(payment.outcome.get_block(), Ord::max);
         let times = client.get_outcome_times(&Vec::from_iter(&settlements)).await?;
+        let actors =
+            client.find_actors(Vec::from_iter(settlements.iter().map(|it| it.actor))).await?;
         let create_row = |(stored, timestamp_micros)| PaymentResponse {
-            settled_payment_id: Some(id.to_string()),
-            ..PaymentResponse::new(None, stored).with_timestamp(timestamp_micros)
+            settled_payment_id: Some(payment.operation.id.to_string()),
+            ..PaymentResponse::new(None, stored)
+                .with_timestamp(timestamp_micros)
+                .with_actor(&actors)
         };
         let settlements = settlements.iter().zip(times).map(create_row).collect();
         Ok(Ok(Self { legs: legs.collect(), settlements, block: block.0 }))

@@ -16,7 +16,8 @@ const RELEASE_LOCK: &str = "0301080a01010701050000";
 fn convert_log(names: &[&str], committed: &[&str], tail: &[&str]) -> Result<State, StorageError> {
     let mut log = VoterLog::new(create_initial_state());
     log.state.last_block = BlockNumber(6);
-    let create_record = |&name: &&str| CertificateRecord { name: name.into(), role: Role::Admin };
+    let create_record =
+        |&name: &&str| CertificateRecord { name: name.into(), role: Role::Admin, scope: None };
     Arc::make_mut(&mut log.state.config).certificates = names.iter().map(create_record).collect();
     let mut converter = LogConverter::convert_snapshot(&mut log.state);
     for digits in committed {

@@ -13,7 +13,12 @@ fn create_asset(id: u32, code: &str, scale: u8) -> AdminCommand {
 
 fn create_token(name: &str, secret_byte: u8) -> AdminCommand {
     let secret_hash = [secret_byte; 32];
-    AdminCommand::CreateToken(TokenRecord { name: name.into(), role: Role::Pay, secret_hash })
+    AdminCommand::CreateToken(TokenRecord {
+        name: name.into(),
+        role: Role::Pay,
+        secret_hash,
+        scope: None,
+    })
 }
 
 #[test]

@@ -87,7 +87,8 @@ impl Cluster {
         let origin_details = Some(OriginDetails { legacy_end_block, ..OriginDetails::default() });
         let (archive, plan) = Default::default();
         let assets = self.config.assets.clone();
-        let request = RestoreRequest { origin, origin_details, assets, archive, plan };
+        let audit_log = self.config.audit_log.clone();
+        let request = RestoreRequest { origin, origin_details, assets, audit_log, archive, plan };
         tracing::info!(?origin, ?parameters, "restoring");
 
         let mut cluster = Self::new(parameters, random.draw_u64());

@@ -41,7 +41,12 @@ fn send_request(ledger: &mut Ledger, node: NodeId, request: &Request) -> Option<
 
 fn create_token_command(secret_byte: u8) -> AdminCommand {
     let secret_hash = [secret_byte; 32];
-    AdminCommand::CreateToken(TokenRecord { name: "shop".into(), role: Role::Admin, secret_hash })
+    AdminCommand::CreateToken(TokenRecord {
+        name: "shop".into(),
+        role: Role::Admin,
+        secret_hash,
+        scope: None,
+    })
 }
 
 fn heal_faults(ledger: &mut Ledger) {

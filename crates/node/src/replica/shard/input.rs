@@ -9,7 +9,7 @@ use mergeledger_protocol::cut::{Cut, StreamRange};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_storage::{LogReader, ShardStore};
-use mergeledger_types::{AssetId, BlockNumber, OperationTable, ShardId, StoredOperation};
+use mergeledger_types::{Actors, AssetId, BlockNumber, OperationTable, ShardId, StoredOperation};
 
 use super::ShardError;
 use crate::completed_block::BlockLayout;
@@ -27,6 +27,7 @@ pub(crate) struct CutSource {
     pub cut: Arc<Cut>,
     pub entries: Vec<EntrySource>,
     pub assets: Arc<[AssetId]>,
+    pub actors: Actors,
     pub rules_version: RulesVersion,
     pub cap_window: Option<u64>,
     pub id_window: u64,
@@ -67,6 +68,7 @@ impl CutSource {
             cut,
             entries,
             assets,
+            actors,
             rules_version,
             cap_window,
             id_window,
@@ -86,6 +88,7 @@ impl CutSource {
         }
         let stored = find_stored_operations(store, &operations, unchecked, last_stored_block)?;
         let input = BlockInput {
+            actors,
             block,
             rules_version,
             timestamp_micros,

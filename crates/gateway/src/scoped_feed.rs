@@ -1,0 +1,56 @@
+//! The feed of a token with read ranges. The gateway filters the pages that all its tokens share.
+
+use std::time::{Duration, Instant};
+
+use mergeledger_client::{FeedPage, FeedPosition};
+use mergeledger_types::{Scope, StoredOperation};
+
+use crate::limits::MAX_PAGE_SIZE;
+use crate::{SharedGateway, problem::Problem};
+
+/// A page ends after this much scanning, also if it is empty.
+const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
+
+/// Like `Client::read_feed_page`, with only what `scope` may read.
+pub(crate) async fn read_scoped_page(
+    gateway: &SharedGateway,
+    scope: &Scope,
+    position: FeedPosition,
+    limit: usize,
+    wait_time: Duration,
+) -> Result<FeedPage, Problem> {
+    let (client, start_time) = (&gateway.client, Instant::now());
+    let scan_size = MAX_PAGE_SIZE as usize;
+    let mut result = FeedPage { operations: Vec::new(), next_position: position };
+    loop {
+        let position = result.next_position;
+        // Waits reserve no memory.
+        if result.operations.is_empty() && start_time.elapsed() < wait_time {
+            client
+                .read_feed_page(position, 1, wait_time.saturating_sub(start_time.elapsed()))
+                .await?;
+        }
+        client.prefetch_feed_page(position, scan_size).await?;
+        let _reservation = gateway.feed_budget.reserve_page(MAX_PAGE_SIZE).await?;
+        let mut page = client.read_feed_page(position, scan_size, Duration::ZERO).await?;
+        let filter_row =
+            |(stored, time): (StoredOperation, u64)| Some((scope.filter_record(stored)?, time));
+        let visible_indices = page.operations.iter().enumerate();
+        let mut visible_indices =
+            visible_indices.filter(|it| scope.can_read_record(it.1.0.to_view()));
+        let is_last_page = page.operations.len() < scan_size;
+        // Only a read that ends at an operation yields the position after it.
+        if let Some((index, _)) = visible_indices.nth(limit - result.operations.len()) {
+            page = client.read_feed_page(position, index, Duration::ZERO).await?;
+        }
+        result.operations.extend(page.operations.into_iter().filter_map(filter_row));
+        result.next_position = page.next_position;
+        let elapsed_time = start_time.elapsed();
+        let is_waiting = result.operations.is_empty() && elapsed_time < wait_time;
+        if result.operations.len() == limit
+            || !is_waiting && (is_last_page || elapsed_time >= MAX_SCAN_DURATION)
+        {
+            return Ok(result);
+        }
+    }
+}

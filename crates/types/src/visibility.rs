@@ -1,0 +1,135 @@
+//! What a credential may read. Nodes apply this for certificates, and gateways for tokens.
+//!
+//! An operation in the credential's own namespace is visible in whole. Of any other, only the legs
+//! that name a readable account are, and its refusal only to the payer or to the account that caused it.
+
+use crate::{
+    AccountId, Action, AssetId, Body, BodyView, DecidedBlock, Denial, Hold, Leg, OperationTable,
+    ParentLeg, PaymentSettlements, RecordView, Scope, SettlementAction, StoredOperation, Sweep,
+};
+
+impl ParentLeg {
+    /// Replaces a leg that a reader may not see, so that the other legs keep their indices.
+    pub const HIDDEN: Self = Self {
+        source: AccountId(0),
+        payer: AccountId(0),
+        asset: AssetId(0),
+        remainder: 0,
+        is_refund: true,
+    };
+}
+
+impl Scope {
+    #[inline]
+    pub fn can_read_account(&self, account: AccountId) -> bool {
+        self.actions.contains(Action::Read) && self.read_accounts.contains(account)
+    }
+
+    #[inline]
+    pub fn can_read_all(&self) -> bool {
+        self.actions.contains(Action::Read) && self.read_accounts.is_full()
+    }
+
+    /// For a request whose answer cannot be filtered.
+    pub fn check_all_accounts(&self) -> Result<(), Denial> {
+        self.check_action(Action::Read)?;
+        self.can_read_all().then_some(()).ok_or(Denial::AllAccounts)
+    }
+
+    pub fn filter_record(&self, mut stored: StoredOperation) -> Option<StoredOperation> {
+        if self.can_read_all() {
+            return Some(stored);
+        }
+        let record = stored.to_view();
+        if !self.can_read_record(record) {
+            return None;
+        }
+        let is_own = self.owns_record(record);
+        let can_read_payee = find_bound_payee(record).is_some_and(|to| self.can_read_account(to));
+        let is_visible =
+            |leg: &Leg| is_own || self.can_read_leg(leg) || can_read_payee && leg.is_release();
+        match &mut stored.operation.body {
+            Body::Transfer { legs, .. } => legs.retain(|leg| is_visible(leg)),
+            Body::Settlement(settlement) => {
+                if let SettlementAction::Capture { extra_legs, .. } = &mut settlement.action {
+                    extra_legs.retain(|leg| is_visible(leg));
+                }
+                settlement.legacy = None;
+                for leg in settlement.parent_state.iter_mut().flat_map(|state| &mut state.legs) {
+                    if !(can_read_payee || self.can_read_any([leg.source, leg.payer])) {
+                        *leg = ParentLeg::HIDDEN;
+                    }
+                }
+                stored.actual_legs = (stored.actual_legs)
+                    .map(|legs| legs.iter().copied().filter(is_visible).collect());
+            }
+            _ => {}
+        }
+        stored.outcome = stored.to_view().get_outcome(stored.outcome.get_block());
+        Some(stored)
+    }
+
+    pub fn filter_block(&self, decided: &DecidedBlock) -> DecidedBlock {
+        let DecidedBlock { block, timestamp_micros, .. } = *decided;
+        let mut filtered = DecidedBlock::new(block, timestamp_micros, OperationTable::default());
+        let records = decided.iter_records().filter(|&record| self.can_read_record(record));
+        for stored in records.filter_map(|it| self.filter_record(it.to_stored_operation(block))) {
+            filtered.push_record(stored.to_view());
+        }
+        filtered
+    }
+
+    pub fn filter_settlements(&self, mut list: PaymentSettlements) -> Option<PaymentSettlements> {
+        let record = list.payment.to_view();
+        if !self.can_read_all() && !self.owns_record(record) {
+            let legs = record.actual_legs.unwrap_or(record.body.get_legs());
+            let parent_legs = list.state.iter_mut().flat_map(|state| &mut state.legs);
+            for (parent_leg, _) in parent_legs.zip(legs).filter(|it| !self.can_read_leg(it.1)) {
+                *parent_leg = ParentLeg::HIDDEN;
+            }
+        }
+        let settlements = list.settlements.into_iter().filter_map(|it| self.filter_record(it));
+        let payment = self.filter_record(list.payment)?;
+        Some(PaymentSettlements { payment, settlements: settlements.collect(), ..list })
+    }
+
+    pub fn can_read_record(&self, record: RecordView) -> bool {
+        if self.can_read_all() || self.owns_record(record) {
+            return true;
+        }
+        let can_read = |&account: &AccountId| self.can_read_account(account);
+        let names_account = record.body.names_account(can_read);
+        match (record.refusal, record.body) {
+            (Some(refusal), _) if refusal.account.as_ref().is_some_and(can_read) => names_account,
+            (Some(_), BodyView::Plain(_) | BodyView::Transfer { .. }) => {
+                record.body.get_legs().iter().any(|leg| can_read(&leg.from))
+            }
+            (
+                Some(_),
+                BodyView::Other(Body::Hold(Hold { from, .. }) | Body::Sweep(Sweep { from, .. })),
+            ) => can_read(from),
+            (Some(_), BodyView::Other(Body::Settlement(_))) => false,
+            (None, BodyView::Other(Body::Settlement(_))) => {
+                record.actual_legs.into_iter().flatten().any(|leg| self.can_read_leg(leg))
+                    || find_bound_payee(record).as_ref().is_some_and(can_read)
+            }
+            _ => names_account,
+        }
+    }
+
+    fn owns_record(&self, record: RecordView) -> bool {
+        self.owns_id(record.body.get_settlement().map_or(record.id, |it| it.key))
+    }
+
+    fn can_read_leg(&self, leg: &Leg) -> bool {
+        self.can_read_any([leg.from, leg.to])
+    }
+
+    fn can_read_any(&self, accounts: [AccountId; 2]) -> bool {
+        accounts.into_iter().any(|account| self.can_read_account(account))
+    }
+}
+
+fn find_bound_payee(record: RecordView) -> Option<AccountId> {
+    record.body.get_settlement()?.parent_state.as_ref()?.hold?.to
+}

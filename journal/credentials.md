@@ -1,0 +1,26 @@
+# Scopes, actors and namespaces
+
+## Problem
+
+A role covered all accounts and all IDs. A merchant's `pay` token moved 500,000,000 out of the treasury, read the whole feed, and cancelled a payroll's ID in advance.
+Nothing recorded which token did it. Opening a wallet with a ceiling needed `admin`, which can mint.
+
+## Decisions
+
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| An actor is a dense number in an append-only list of the sequencer | A hash of the name | A packed column costs the bits of its range. Two hashes in one page would cost 4 bytes per payment. |
+| A gateway names the token in the batch's actor column. For a certificate, the node rewrites the header. | A field in `Submit` | The column existed, and a constant one takes 2 or 3 bytes per batch. |
+| Actors are registered only under rules 5 | At each node's registration | Voters replay an earlier release's entries from different snapshots, and would number them differently. |
+| A scoped certificate says only `scoped`, and has no right without its record | Its role, narrowed by a record | A node with only its node file, or a restored cluster, would grant the whole role. |
+| The executor checks a settlement's legs, with the actors as a block input | The writer's parent search | A reply can precede the writer's verified block, so a capture right after its hold would be `payment_not_found`. A scope never changes, so any later configuration replays the block. |
+| A bound hold's creator is an owner of the payer in the hold's namespace | The hold's actor | A rotation would lock the creator out, and each open hold would need 4 more bytes. |
+| Every settlement of a bound hold needs its payee or its creator | Only voids | A refund of a hold is a release, and so is a capture of 1 with `release_remainder`. |
+| A negative floor needs `mint` | `set_limits` alone | An overdraft creates spendable funds. |
+| The client maps IDs, and a node compares 20 bits | A keyed hash in the node | The ID selects the shard, so the client needs it before it sends. A feed's ID also shows whose it is. |
+| A settlement tries its own namespace, and then the ledger-wide ID | The reverse order | Another caller could redirect a retry by using the same UUID. |
+| A lookup falls back only for a UUID | For any key | Another's `order-1` that pays the caller would look like the caller's own commit. |
+| Gateways filter their tokens' reads, with the nodes' code | A token in each query | Tokens share the gateway's feed cache and its read batches. |
+
+A ledger-wide ID has 60 bits beside its millisecond. At 2M payments/s in one namespace, that expects one collision in 18 years, which is `id_conflict` unless the bodies are equal.
+IDs that differ only in their low 60 bits never collide.
