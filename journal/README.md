@@ -13,6 +13,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [sweeps](sweeps.md) | How does a payment take whatever fits, without demanding everything? |
 | | [holds](holds.md) | How do settlements share a remainder, and how does an idle ledger release expired holds? |
 | | [one-record](one-record.md) | How does history state what happened, and keep the bytes of old records? |
+| | [credentials](credentials.md) | Where are scopes enforced, and how do callers get their own IDs? |
 | | [period-limits](period-limits.md) | How do daily and monthly caps merge, reset and survive a restore? |
 | | [held-amounts](held-amounts.md) | How do held funds, refunds and daily counts merge at an account's owner? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |

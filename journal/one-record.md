@@ -18,7 +18,7 @@ The restore, its supply check, the indexer, the import's planner and exports use
 | `Outcome::Committed` has an optional amount | A third variant | The same: `matches!(outcome, Committed { .. })` would have missed sweeps. |
 | Actors are a column beside the rows, which stays empty without them | 24 spare bits of `OperationRow` | The ID is never reused, so it gets 32 bits. The row stays at 48 bytes. |
 
-Nodes reject a batch that names an actor, and record none yet. A block without memos, actors and sweeps has exactly its earlier bytes.
+[Nodes record the actor](credentials.md) per batch. A block without memos, actors and sweeps has exactly its earlier bytes.
 A memo adds its length and one byte. A page with actors adds about 7 bytes per 128 operations, and per operation the bits of the actors' range.
 
 ## The digest
