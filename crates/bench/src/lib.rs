@@ -41,6 +41,7 @@ mod worker_pool;
 pub use arguments::{BenchArguments, HttpOptions, Rate, Workload, WorkloadOptions};
 pub use cpu_usage::CpuUsage;
 pub use greedy::GreedyReport;
+pub use http::{ApiRequest, HttpTargets, MultiplexedConnection};
 pub use measurements::RequestKind;
 pub use report::{BenchReport, KindReport, LatencyReport, StepReport, TimelineEntry};
 pub use run::run_bench;

@@ -4,11 +4,11 @@
 //! frame. One task polls the core at its deadlines, and routes the outputs.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
 use mergeledger_protocol::client::RequestFrame;
 use mergeledger_transport::Endpoint;
-use mergeledger_types::{MonotonicTime, NodeId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
@@ -22,6 +22,21 @@ pub struct Driver {
     start_time: Instant,
     state: Mutex<State>,
     deadline_changed: Notify,
+    /// Updated under the lock of `state`, before any call learns of the change.
+    snapshot: RwLock<CoreSnapshot>,
+}
+
+/// What every read needs of the core, without waiting for a poll to release its lock.
+#[derive(Clone)]
+pub struct CoreSnapshot {
+    pub config: Arc<ClusterConfig>,
+    pub newest_block: Option<BlockNumber>,
+}
+
+impl CoreSnapshot {
+    fn new(core: &ClientCore) -> Self {
+        Self { config: Arc::clone(core.get_config()), newest_block: core.get_newest_block() }
+    }
 }
 
 struct State {
@@ -63,6 +78,7 @@ impl Drop for CloseGuard {
 
 impl Driver {
     pub fn spawn(endpoint: Endpoint, core: ClientCore) -> Arc<Self> {
+        let snapshot = RwLock::new(CoreSnapshot::new(&core));
         let state =
             State { core, waiters: BTreeMap::new(), links: BTreeMap::new(), is_closed: false };
         let driver = Arc::new(Self {
@@ -70,6 +86,7 @@ impl Driver {
             start_time: Instant::now(),
             state: Mutex::new(state),
             deadline_changed: Notify::new(),
+            snapshot,
         });
         let guard = CloseGuard(driver.clone());
         tokio::spawn(async move { guard.0.run_polls().await });
@@ -107,6 +124,10 @@ impl Driver {
 
     pub fn read_core<T>(&self, read: impl FnOnce(&ClientCore) -> T) -> T {
         read(&self.lock_state().core)
+    }
+
+    pub fn read_snapshot(&self) -> RwLockReadGuard<'_, CoreSnapshot> {
+        self.snapshot.read().expect("no holder of the lock panics")
     }
 
     pub fn is_locked(&self) -> bool {
@@ -208,8 +229,20 @@ impl Driver {
         let previous_deadline = state.core.get_next_deadline();
         // Reading the clock under the lock keeps the core's time monotonic.
         update(&mut state, self.get_time());
+        self.publish_snapshot(&state.core);
         if state.core.get_next_deadline() != previous_deadline {
             self.deadline_changed.notify_one();
+        }
+    }
+
+    /// Only inputs change the configuration and the newest block, and only a later poll delivers results.
+    fn publish_snapshot(&self, core: &ClientCore) {
+        let snapshot = self.read_snapshot();
+        if snapshot.newest_block != core.get_newest_block()
+            || !Arc::ptr_eq(&snapshot.config, core.get_config())
+        {
+            drop(snapshot);
+            *self.snapshot.write().expect("no holder of the lock panics") = CoreSnapshot::new(core);
         }
     }
 

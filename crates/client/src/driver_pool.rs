@@ -88,15 +88,14 @@ impl DriverPool {
     }
 
     pub fn get_newest_block(&self) -> Option<BlockNumber> {
-        let first_block = self.get_first_driver().read_core(ClientCore::get_newest_block);
+        let first_block = self.get_first_driver().read_snapshot().newest_block;
         first_block.max(self.get_newest_block_of_further_drivers())
     }
 
     /// Includes [`Self::record_block`]. The first driver, which serves reads, may not have seen this block.
     pub fn get_newest_block_of_further_drivers(&self) -> Option<BlockNumber> {
         let drivers = self.iter_drivers().skip(1);
-        let block =
-            drivers.filter_map(|driver| driver.read_core(ClientCore::get_newest_block)).max();
+        let block = drivers.filter_map(|driver| driver.read_snapshot().newest_block).max();
         block.max(*self.recorded_block.lock().expect("no holder panics"))
     }
 

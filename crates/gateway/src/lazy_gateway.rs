@@ -3,14 +3,15 @@
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use futures_util::future::BoxFuture;
 use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
 use prometheus_client::registry::Registry;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
-use tower::ServiceExt;
+use tower::Service;
 
 use crate::body::discard_body;
 use crate::metrics::GatewayMetrics;
@@ -39,8 +40,11 @@ impl LazyGateway {
     }
 
     /// Creates all `/v1` routes, `/openapi.json`, and the fallback for unknown paths.
-    pub fn create_router(self: &Arc<Self>) -> Router {
-        Router::new().fallback(forward_request).with_state(Arc::clone(self))
+    pub fn create_router(
+        self: &Arc<Self>,
+    ) -> Arc<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync> {
+        let gateway = Arc::clone(self);
+        Arc::new(move |request| Box::pin(forward_request(Arc::clone(&gateway), request)))
     }
 
     pub fn create_registry(&self) -> Registry {
@@ -72,11 +76,15 @@ impl LazyGateway {
     }
 }
 
-async fn forward_request(State(gateway): State<Arc<LazyGateway>>, request: Request) -> Response {
+async fn forward_request(gateway: Arc<LazyGateway>, request: Request) -> Response {
     let start_time = Instant::now();
-    let response = match timeout(CONNECT_TIMEOUT, gateway.connect_gateway()).await {
-        Ok(Ok((_, router))) => router.clone().oneshot(request).await.into_response(),
-        _ => {
+    if !gateway.connected.initialized() {
+        // Boxed, because the future of a connection attempt is many times that of a request.
+        _ = Box::pin(timeout(CONNECT_TIMEOUT, gateway.connect_gateway())).await;
+    }
+    let response = match gateway.connected.get() {
+        Some((_, router)) => router.clone().call(request).await.into_response(),
+        None => {
             discard_body(request);
             let detail = "the gateway has not reached the cluster yet; retry, or use another one";
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail).into_response()

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Query, Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -13,30 +13,34 @@ use serde_json::Value;
 
 use crate::{body::discard_body, problem::Problem};
 
-/// The parameter names of each method and path.
-pub(crate) struct QueryParameters(HashMap<(String, String), Vec<String>>);
+/// The parameter names of each path and method.
+pub(crate) struct QueryParameters(HashMap<String, Vec<(String, Vec<String>)>>);
 
 impl QueryParameters {
     pub fn from_openapi(document: &Value) -> Self {
-        let mut names_by_route = HashMap::new();
+        let mut names_by_route = HashMap::<_, Vec<_>>::new();
         for (path, operations) in document["paths"].as_object().into_iter().flatten() {
             for (method, operation) in operations.as_object().into_iter().flatten() {
                 let parameters = operation["parameters"].as_array().into_iter().flatten();
                 let names = parameters
                     .filter(|parameter| parameter["in"] == "query")
                     .filter_map(|parameter| parameter["name"].as_str().map(str::to_owned));
-                names_by_route.insert((method.to_uppercase(), path.clone()), names.collect());
+                let methods = names_by_route.entry(path.clone()).or_default();
+                methods.push((method.to_uppercase(), names.collect()));
             }
         }
         Self(names_by_route)
     }
 
     fn check_request(&self, path: &str, request: &Request) -> Result<(), Problem> {
-        let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(request.uri())?;
+        let Some(query) = request.uri().query() else { return Ok(()) };
         let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
-        for (name, _) in pairs {
-            let names = self.0.get(&(method.to_string(), path.to_owned()));
-            if let Some(names) = names.filter(|names| !names.contains(&name)) {
+        let mut methods = self.0.get(path).into_iter().flatten();
+        let Some((_, names)) = methods.find(|(name, _)| name == method.as_str()) else {
+            return Ok(());
+        };
+        for (name, _) in form_urlencoded::parse(query.as_bytes()) {
+            if !names.iter().any(|known_name| *known_name == name) {
                 let message = format!("unknown query parameter; this route takes {names:?}");
                 return Err(FieldError::new(name, message).into());
             }

@@ -1,21 +1,27 @@
 //! Work that runs outside the task of its connection.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use tokio::sync::watch;
+use futures_util::future::{BoxFuture, FutureExt};
+use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
 
 use crate::lookups::is_read_request;
 
 /// An extension of each write request.
-#[derive(Clone)]
-pub(crate) struct DisconnectSignal(watch::Sender<()>);
+#[derive(Clone, Default)]
+pub(crate) struct DisconnectSignal(Arc<SetOnce<()>>);
 
 impl DisconnectSignal {
     /// Returns once the response can no longer be delivered.
     pub async fn wait_for_disconnect(&self) {
-        self.0.closed().await;
+        self.0.wait().await;
     }
 }
 
@@ -25,9 +31,36 @@ pub(crate) async fn detach_write(mut request: Request, next: Next) -> Response {
     if is_read_request(&request) {
         next.run(request).await
     } else {
-        let (sender, _receiver) = watch::channel(());
-        request.extensions_mut().insert(DisconnectSignal(sender));
-        join_task(tokio::spawn(next.run(request))).await
+        let signal = DisconnectSignal::default();
+        request.extensions_mut().insert(signal.clone());
+        DetachableWrite { handler: Some(next.run(request).boxed()), signal }.await
+    }
+}
+
+/// Becomes a task of its own only if it is dropped before its end.
+struct DetachableWrite {
+    handler: Option<BoxFuture<'static, Response>>,
+    signal: DisconnectSignal,
+}
+
+impl Future for DetachableWrite {
+    type Output = Response;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response> {
+        let response = ready!(self.handler.as_mut().expect("it is pending").poll_unpin(context));
+        self.handler = None;
+        Poll::Ready(response)
+    }
+}
+
+impl Drop for DetachableWrite {
+    fn drop(&mut self) {
+        if let Some(handler) = self.handler.take().filter(|_| !std::thread::panicking())
+            && let Ok(runtime) = Handle::try_current()
+        {
+            self.signal.0.set(()).expect("only this sets the signal");
+            runtime.spawn(handler);
+        }
     }
 }
 
@@ -42,8 +75,6 @@ pub(crate) async fn join_task<T>(task: JoinHandle<T>) -> T {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use axum::{Router, body::Body, middleware, routing::post};
     use tokio::sync::{Notify, Semaphore};
     use tower::ServiceExt;

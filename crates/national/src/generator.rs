@@ -1,6 +1,6 @@
 //! Schedules one generator's requests: Poisson arrivals, periodic sweeps, and those that follow a reply.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -28,7 +28,6 @@ const REFUND_AGES: [(f64, Duration); 2] = [(0.5, Duration::from_secs(300)), (0.5
 enum Timer {
     SettleHold { hold: Key, leg: Leg },
     SweepHotMerchant { sweep_index: u64 },
-    Read(Read),
 }
 
 pub struct Generator {
@@ -40,6 +39,8 @@ pub struct Generator {
     /// Keyed by the due time and a unique number.
     timers: BTreeMap<(Duration, u64), Timer>,
     timer_count: u64,
+    /// The reads that replies have caused. They are due at once, so their times are in order.
+    due_reads: VecDeque<(Duration, Read)>,
     sent_writes: Sample<Write>,
     committed_purchases: Sample<(Key, Legs)>,
     answered_keys: Sample<(Key, WriteKind)>,
@@ -64,6 +65,7 @@ impl Generator {
             unused_keys: KeySequence::new(plan, generator_index, KeyPurpose::Unused),
             timers: BTreeMap::new(),
             timer_count: 0,
+            due_reads: VecDeque::new(),
             sent_writes: Sample::new(&REPEAT_AGES, REPEAT_SHARE),
             committed_purchases: Sample::new(&REFUND_AGES, REFUND_SHARE / PURCHASE_SHARE),
             answered_keys: Sample::new(&[(1.0, Duration::MAX)], CONFLICT_SHARE),
@@ -83,6 +85,10 @@ impl Generator {
             let arrival_time = self.arrivals.get_next_time();
             let timer = self.timers.first_entry().filter(|entry| entry.key().0 <= arrival_time);
             let time = timer.as_ref().map_or(arrival_time, |entry| entry.key().0);
+            let is_due = |&mut (read_time, _): &mut (Duration, Read)| read_time <= time.min(now);
+            if let Some((time, read)) = self.due_reads.pop_front_if(is_due) {
+                return Some((time, Request::Read(read)));
+            }
             if time > now || time >= self.plan.duration {
                 return None;
             }
@@ -110,10 +116,8 @@ impl Generator {
             && !now.is_zero()
             && self.random.random_bool(READ_AFTER_WRITE_PROBABILITY)
         {
-            self.schedule_timer(
-                now,
-                Timer::Read(Read::Balance { account, min_block: Some(outcome.block) }),
-            );
+            let read = Read::Balance { account, min_block: Some(outcome.block) };
+            self.due_reads.extend((now < self.plan.duration).then_some((now, read)));
         }
         let Ok(legs) = &outcome.result else { return };
         if let (&Body::Hold { leg, .. }, Some(delay)) = (&write.body, write.settlement_delay) {
@@ -147,7 +151,6 @@ impl Generator {
                 self.schedule_hot_sweep(sweep_index + self.plan.generator_count);
                 Request::Write(self.writes.create_hot_sweep(1 + sweep_index % HOT_MERCHANT_COUNT))
             }
-            Timer::Read(read) => Request::Read(read),
         }
     }
 

@@ -3,12 +3,17 @@
 //! At a limit, the table evicts a connection instead of refusing the next one. So a caller that
 //! holds resources without progress loses them, and other callers go on. A connection whose caller
 //! waits for the server is never evicted. A limit on those leaves others to evict.
+//!
+//! All threads share the table's lock. So a request takes it only if it makes its connection busy or
+//! idle, or if the connection's buffers exceed their allowance.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::memory_limit::find_memory_bytes;
@@ -17,6 +22,8 @@ use crate::memory_limit::find_memory_bytes;
 const MEMORY_DIVISOR: usize = 8;
 /// With the buffers of TLS and of the kernel.
 const CONNECTION_BYTES: usize = 64 << 10;
+/// The part of `CONNECTION_BYTES` that buffers may use without an entry in the table.
+const BUFFER_ALLOWANCE_BYTES: usize = 32 << 10;
 /// The state of a request, without its body and its response's.
 pub(crate) const REQUEST_BYTES: usize = 8 << 10;
 /// A machine with less memory has the limits of this amount.
@@ -34,6 +41,7 @@ const BUFFER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct ConnectionTable {
     state: Arc<Mutex<TableState>>,
     descriptors: Arc<Semaphore>,
+    request_count: Arc<AtomicUsize>,
     /// Of the connections with a request in flight.
     max_busy_count: usize,
     max_request_count: usize,
@@ -46,17 +54,20 @@ struct TableState {
     anonymous_connections: BTreeMap<u64, u64>,
     /// The same for the others that have no request in flight.
     idle_connections: BTreeMap<u64, u64>,
-    request_count: usize,
-    /// Oldest first.
+    /// Oldest first. Those of removed connections stay until they are dropped or are the oldest.
     buffers: BTreeMap<u64, BufferEntry>,
+    /// Both count only the buffers of open connections.
     buffered_bytes: usize,
+    buffer_count: usize,
     /// Orders connections, buffers and uses.
     last_sequence: u64,
 }
 
 struct ConnectionEntry {
     last_use: u64,
-    request_count: usize,
+    is_busy: bool,
+    buffered_bytes: usize,
+    buffer_count: usize,
     eviction: Arc<Notify>,
 }
 
@@ -69,14 +80,27 @@ struct BufferEntry {
 /// A connection's entry in the table.
 #[derive(Clone)]
 pub(crate) struct ConnectionSlot {
-    table: ConnectionTable,
+    usage: Arc<ConnectionUsage>,
     pub id: u64,
+}
+
+struct ConnectionUsage {
+    table: ConnectionTable,
+    /// Locked before the table's state.
+    request_count: Mutex<usize>,
+    /// The used part of `BUFFER_ALLOWANCE_BYTES`.
+    allowance_bytes: AtomicUsize,
 }
 
 /// Counts a buffer until it is dropped.
 pub(crate) struct BufferCharge {
-    table: ConnectionTable,
-    id: u64,
+    usage: Arc<ConnectionUsage>,
+    account: BufferAccount,
+}
+
+enum BufferAccount {
+    Allowance { byte_count: usize },
+    Table { id: u64 },
 }
 
 /// Protects its connection from eviction until it is dropped.
@@ -94,22 +118,37 @@ impl ConnectionTable {
     fn new(max_connection_count: usize, max_request_count: usize) -> Self {
         Self {
             state: Arc::default(),
+            request_count: Arc::default(),
             descriptors: Arc::new(Semaphore::new(max_connection_count)),
             max_busy_count: max_connection_count - max_connection_count.div_ceil(8),
             max_request_count,
         }
     }
 
-    /// Runs the future from `serve` until it ends or is evicted. Waits while an evicted connection
-    /// still has its descriptor.
+    /// Like [`Self::spawn_connection_on`], on the current runtime.
     pub async fn spawn_connection<F>(&self, serve: impl FnOnce(ConnectionSlot) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        self.spawn_connection_on(&Handle::current(), serve).await;
+    }
+
+    /// Runs the future from `serve` until it ends or is evicted. Waits while an evicted connection
+    /// still has its descriptor.
+    pub async fn spawn_connection_on<F>(
+        &self,
+        runtime: &Handle,
+        serve: impl FnOnce(ConnectionSlot) -> F,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let (descriptor, eviction) = (self.acquire_descriptor().await, Arc::<Notify>::default());
         let id = self.lock_state().insert_connection(Arc::clone(&eviction));
-        let (table, serving) = (self.clone(), serve(ConnectionSlot { table: self.clone(), id }));
-        tokio::spawn(async move {
+        let (request_count, allowance_bytes) = Default::default();
+        let usage =
+            Arc::new(ConnectionUsage { table: self.clone(), request_count, allowance_bytes });
+        let (table, serving) = (self.clone(), serve(ConnectionSlot { usage, id }));
+        runtime.spawn(async move {
             tokio::select! {
                 () = serving => {}
                 () = eviction.notified() => tracing::debug!(connection = id, "evicted a connection"),
@@ -145,22 +184,27 @@ impl TableState {
 
     fn insert_connection(&mut self, eviction: Arc<Notify>) -> u64 {
         let id = self.take_sequence();
-        let entry = ConnectionEntry { last_use: id, request_count: 0, eviction };
+        let entry = ConnectionEntry {
+            last_use: id,
+            is_busy: false,
+            buffered_bytes: 0,
+            buffer_count: 0,
+            eviction,
+        };
         self.connections.insert(id, entry);
         self.anonymous_connections.insert(id, id);
         id
     }
 
-    /// Marks an open connection as authenticated and just used, and changes its requests in flight.
-    fn record_use(&mut self, id: u64, request_count_change: isize) {
-        self.request_count = self.request_count.strict_add_signed(request_count_change);
+    /// Marks an open connection as authenticated and just used.
+    fn record_use(&mut self, id: u64, is_busy: bool) {
         let sequence = self.take_sequence();
         let Some(entry) = self.connections.get_mut(&id) else { return };
-        self.anonymous_connections.remove(&entry.last_use);
-        self.idle_connections.remove(&entry.last_use);
-        entry.last_use = sequence;
-        entry.request_count = entry.request_count.strict_add_signed(request_count_change);
-        if entry.request_count == 0 {
+        if !entry.is_busy && self.idle_connections.remove(&entry.last_use).is_none() {
+            self.anonymous_connections.remove(&entry.last_use);
+        }
+        (entry.last_use, entry.is_busy) = (sequence, is_busy);
+        if !is_busy {
             self.idle_connections.insert(sequence, id);
         }
     }
@@ -170,8 +214,33 @@ impl TableState {
         entry.eviction.notify_one();
         self.anonymous_connections.remove(&entry.last_use);
         self.idle_connections.remove(&entry.last_use);
-        let buffers = self.buffers.extract_if(.., |_, buffer| buffer.connection == id);
-        self.buffered_bytes -= buffers.map(|(_, buffer)| buffer.byte_count).sum::<usize>();
+        self.buffered_bytes -= entry.buffered_bytes;
+        self.buffer_count -= entry.buffer_count;
+    }
+
+    fn insert_buffer(&mut self, connection: u64, byte_count: usize) -> u64 {
+        let id = self.take_sequence();
+        if let Some(entry) = self.connections.get_mut(&connection) {
+            (entry.buffered_bytes, entry.buffer_count) =
+                (entry.buffered_bytes + byte_count, entry.buffer_count + 1);
+            (self.buffered_bytes, self.buffer_count) =
+                (self.buffered_bytes + byte_count, self.buffer_count + 1);
+            let creation_time = Instant::now();
+            self.buffers.insert(id, BufferEntry { connection, byte_count, creation_time });
+            self.evict_buffers();
+        }
+        id
+    }
+
+    fn remove_buffer(&mut self, id: u64) {
+        if let Some(BufferEntry { connection, byte_count, .. }) = self.buffers.remove(&id)
+            && let Some(entry) = self.connections.get_mut(&connection)
+        {
+            (entry.buffered_bytes, entry.buffer_count) =
+                (entry.buffered_bytes - byte_count, entry.buffer_count - 1);
+            (self.buffered_bytes, self.buffer_count) =
+                (self.buffered_bytes - byte_count, self.buffer_count - 1);
+        }
     }
 
     /// Anonymous connections go first, unless they are few: a new caller needs time to authenticate.
@@ -188,12 +257,14 @@ impl TableState {
 
     fn evict_buffers(&mut self) {
         while self.buffered_bytes > SOFT_BUFFER_LIMIT_BYTES
-            && self.buffers.len() > 1
-            && let Some(oldest) = self.buffers.values().next()
-            && (self.buffered_bytes > HARD_BUFFER_LIMIT_BYTES
+            && self.buffer_count > 1
+            && let Some((&id, oldest)) = self.buffers.first_key_value()
+            && (!self.connections.contains_key(&oldest.connection)
+                || self.buffered_bytes > HARD_BUFFER_LIMIT_BYTES
                 || oldest.creation_time.elapsed() > BUFFER_TIMEOUT)
         {
             self.remove_connection(oldest.connection);
+            self.remove_buffer(id);
         }
     }
 }
@@ -201,51 +272,73 @@ impl TableState {
 impl ConnectionSlot {
     /// Records a request with valid credentials.
     pub fn record_use(&self) {
-        self.table.lock_state().record_use(self.id, 0);
+        let request_count = self.lock_request_count();
+        if *request_count == 0 {
+            self.usage.table.lock_state().record_use(self.id, false);
+        }
     }
 
     /// Returns whether the limits admit another request in flight on this connection.
     pub fn can_start_request(&self) -> bool {
-        let state = self.table.lock_state();
-        let busy_count = state.connections.len()
-            - state.anonymous_connections.len()
-            - state.idle_connections.len();
-        let is_busy = state.connections.get(&self.id).is_some_and(|entry| entry.request_count > 0);
-        state.request_count < self.table.max_request_count
-            && (is_busy || busy_count < self.table.max_busy_count)
+        let table = &self.usage.table;
+        let count_busy_connections = || {
+            let state = table.lock_state();
+            state.connections.len()
+                - state.anonymous_connections.len()
+                - state.idle_connections.len()
+        };
+        table.request_count.load(Relaxed) < table.max_request_count
+            && (*self.lock_request_count() > 0 || count_busy_connections() < table.max_busy_count)
     }
 
     /// For a complete request with valid credentials.
     pub fn start_request(&self) -> RequestGuard {
-        self.table.lock_state().record_use(self.id, 1);
+        self.usage.table.request_count.fetch_add(1, Relaxed);
+        let mut request_count = self.lock_request_count();
+        *request_count += 1;
+        if *request_count == 1 {
+            self.usage.table.lock_state().record_use(self.id, true);
+        }
         RequestGuard(self.clone())
     }
 
     pub fn charge_buffer(&self, byte_count: usize) -> BufferCharge {
-        let mut state = self.table.lock_state();
-        let id = state.take_sequence();
-        if state.connections.contains_key(&self.id) {
-            let entry =
-                BufferEntry { connection: self.id, byte_count, creation_time: Instant::now() };
-            state.buffers.insert(id, entry);
-            state.buffered_bytes += byte_count;
-            state.evict_buffers();
-        }
-        BufferCharge { table: self.table.clone(), id }
+        let usage = Arc::clone(&self.usage);
+        let add_bytes = |used| Some(used + byte_count).filter(|&it| it <= BUFFER_ALLOWANCE_BYTES);
+        let account = match usage.allowance_bytes.fetch_update(Relaxed, Relaxed, add_bytes) {
+            Ok(_) => BufferAccount::Allowance { byte_count },
+            Err(_) => BufferAccount::Table {
+                id: usage.table.lock_state().insert_buffer(self.id, byte_count),
+            },
+        };
+        BufferCharge { usage, account }
+    }
+
+    fn lock_request_count(&self) -> MutexGuard<'_, usize> {
+        self.usage.request_count.lock().expect("no thread panics while it holds the lock")
     }
 }
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        self.0.table.lock_state().record_use(self.0.id, -1);
+        let Self(slot) = self;
+        slot.usage.table.request_count.fetch_sub(1, Relaxed);
+        let mut request_count = slot.lock_request_count();
+        *request_count -= 1;
+        if *request_count == 0 {
+            slot.usage.table.lock_state().record_use(slot.id, false);
+        }
     }
 }
 
 impl Drop for BufferCharge {
     fn drop(&mut self) {
-        let mut state = self.table.lock_state();
-        state.buffered_bytes -=
-            state.buffers.remove(&self.id).map_or(0, |buffer| buffer.byte_count);
+        match self.account {
+            BufferAccount::Allowance { byte_count } => {
+                self.usage.allowance_bytes.fetch_sub(byte_count, Relaxed);
+            }
+            BufferAccount::Table { id } => self.usage.table.lock_state().remove_buffer(id),
+        }
     }
 }
 
@@ -264,7 +357,7 @@ mod tests {
     }
 
     fn is_open(slot: &ConnectionSlot) -> bool {
-        slot.table.lock_state().connections.contains_key(&slot.id)
+        slot.usage.table.lock_state().connections.contains_key(&slot.id)
     }
 
     #[tokio::test]
@@ -308,8 +401,19 @@ mod tests {
         let (first, second) = (open_connection(&table).await, open_connection(&table).await);
         let _charge = first.charge_buffer(2 * HARD_BUFFER_LIMIT_BYTES);
         assert!(is_open(&first));
-        drop(second.charge_buffer(1));
+        drop(second.charge_buffer(BUFFER_ALLOWANCE_BYTES + 1));
         assert_eq!([&first, &second].map(is_open), [false, true]);
+        assert_eq!(table.lock_state().buffered_bytes, 0);
+    }
+
+    #[tokio::test]
+    async fn only_buffers_beyond_the_allowance_count_in_the_table() {
+        let table = ConnectionTable::new(2, 2);
+        let slot = open_connection(&table).await;
+        for _ in 0..2 {
+            let _charges = [BUFFER_ALLOWANCE_BYTES - 1, 2, 1].map(|it| slot.charge_buffer(it));
+            assert_eq!(table.lock_state().buffered_bytes, 2);
+        }
         assert_eq!(table.lock_state().buffered_bytes, 0);
     }
 }

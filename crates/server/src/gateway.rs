@@ -1,16 +1,17 @@
 //! Serves the HTTP API in a process without a node.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use axum::http::{HeaderValue, header};
-use axum::{middleware::map_response, response::Response, routing::get};
+use axum::routing::get;
 use mergeledger_transport::TlsAcceptor;
 use tokio::time::timeout;
 
 use crate::connection_table::ConnectionTable;
-use crate::http::{HttpApi, serve_http};
+use crate::connection_threads::ConnectionThreads;
+use crate::http::{HttpApi, HttpRoutes, serve_http};
 use crate::monitoring::{create_failure, create_liveness_router, create_metrics_response};
 use crate::{ServerError, listener::bind_listener};
 
@@ -20,30 +21,30 @@ const DEREGISTRATION_TIME: Duration = Duration::from_secs(7);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default)]
-struct Registration(Arc<Mutex<RegistrationState>>);
-
-#[derive(Default)]
-struct RegistrationState {
-    last_check_time: Option<Instant>,
-    is_stopping: bool,
+struct Registration {
+    last_check_time: Arc<Mutex<Option<Instant>>>,
+    is_stopping: Arc<AtomicBool>,
 }
 
 impl Registration {
-    fn lock_state(&self) -> MutexGuard<'_, RegistrationState> {
-        self.0.lock().expect("no thread panics while it holds the lock")
+    fn lock_check_time(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_check_time.lock().expect("no thread panics while it holds the lock")
     }
 
     /// Fails once the gateway is stopping.
     fn record_check(&self) -> Result<(), String> {
-        let mut state = self.lock_state();
-        state.last_check_time = Some(Instant::now());
-        if state.is_stopping { Err("the gateway is stopping".to_owned()) } else { Ok(()) }
+        *self.lock_check_time() = Some(Instant::now());
+        if self.is_stopping.load(Ordering::Relaxed) {
+            Err("the gateway is stopping".to_owned())
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns once load balancers have had the time to stop sending requests.
     async fn deregister(&self) {
-        self.lock_state().is_stopping = true;
-        let last_check_time = self.lock_state().last_check_time;
+        self.is_stopping.store(true, Ordering::Relaxed);
+        let last_check_time = *self.lock_check_time();
         if last_check_time.is_some_and(|time| time.elapsed() < MAX_CHECK_INTERVAL) {
             tracing::info!(time = ?DEREGISTRATION_TIME, "waiting for load balancers to see /readyz fail");
             tokio::time::sleep(DEREGISTRATION_TIME).await;
@@ -68,35 +69,26 @@ impl GatewayServer {
     ) -> Result<(), ServerError> {
         let Self { listen_address, tls, api, drain_timeout } = self;
         let registration = Registration::default();
-        let (check_registration, response_registration) =
-            (registration.clone(), registration.clone());
+        let check_registration = registration.clone();
         let get_readiness = async move || {
             check_registration.record_check().map_err(|reason| create_failure(&reason))?;
             check_readiness().await.map(|()| "ok\n").map_err(|reason| create_failure(&reason))
         };
-        // A caller must not keep a connection that is about to close. HTTP/2 omits the header.
-        let end_keep_alive = move |mut response: Response| {
-            if response_registration.lock_state().is_stopping {
-                response
-                    .headers_mut()
-                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            std::future::ready(response)
-        };
         let registry = Arc::new(api.registry);
-        let router = create_liveness_router()
+        let monitoring = create_liveness_router()
             .route("/readyz", get(get_readiness))
-            .route("/metrics", get(async move || create_metrics_response(&[&registry])))
-            .merge(api.router)
-            .layer(map_response(end_keep_alive));
+            .route("/metrics", get(async move || create_metrics_response(&[&registry])));
+        let is_stopping = Arc::clone(&registration.is_stopping);
+        let routes = HttpRoutes { monitoring, api: api.router, is_stopping };
+        let threads = ConnectionThreads::start()?;
         let listener = bind_listener(listen_address)?;
         tracing::info!(address = %listener.local_addr()?, is_https = tls.is_some(), "listening");
-        let table = ConnectionTable::from_open_file_limit();
+        let connections = (ConnectionTable::from_open_file_limit(), threads.list_handles());
         let stop_signal = async {
             stop_signal.await;
             registration.deregister().await;
         };
-        let drain = serve_http(listener, tls, router, table, stop_signal).await;
+        let drain = serve_http(listener, tls, routes, connections, stop_signal).await;
         tracing::info!("stopping");
         if timeout(drain_timeout, drain.close_connections()).await.is_err() {
             tracing::warn!(?drain_timeout, "dropped the requests that were still in progress");

@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::{pin::pin, time::Duration};
+use std::{pin::Pin, pin::pin, time::Duration};
 
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{StatusCode, Version, header};
+use axum::http::{HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, extract::Request};
 use http_body_util::BodyExt;
@@ -18,13 +18,15 @@ use mergeledger_transport::TlsAcceptor;
 use mergeledger_types::AuthenticationHook;
 use prometheus_client::registry::Registry;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::{sync::watch, time::timeout};
 
 use crate::connection_table::{
     BufferCharge, ConnectionSlot, ConnectionTable, REQUEST_BYTES, RequestGuard,
 };
 use crate::listener::accept_stream;
+use crate::monitoring::MONITORING_PATHS;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -40,10 +42,36 @@ const MAX_STREAM_COUNT: u32 = 10_000;
 /// Lets a connection that was accepted just before the listener closed send its request.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Answers a request for any path. Unlike a nested [`Router`], it adds no allocation of its own.
+pub type ApiRouter =
+    Arc<dyn Fn(Request) -> Pin<Box<dyn Future<Output = Response> + Send>> + Send + Sync>;
+
+pub(crate) struct HttpRoutes {
+    pub monitoring: Router,
+    pub api: ApiRouter,
+    /// While set, each response asks the caller to close its connection.
+    pub is_stopping: Arc<AtomicBool>,
+}
+
+impl HttpRoutes {
+    async fn answer_request(&self, request: Request) -> Response {
+        let mut response = if MONITORING_PATHS.contains(&request.uri().path()) {
+            let service = TowerToHyperService::new(self.monitoring.clone());
+            Box::pin(service.call(request)).await.into_response()
+        } else {
+            (self.api)(request).await
+        };
+        // HTTP/2 omits the header.
+        if self.is_stopping.load(Ordering::Relaxed) {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+}
+
 /// What an HTTP listener serves beside the monitoring routes.
-#[derive(Default)]
 pub struct HttpApi {
-    pub router: Router,
+    pub router: ApiRouter,
     /// Appended to `/metrics`.
     pub registry: Registry,
 }
@@ -60,15 +88,16 @@ impl ConnectionDrain {
     }
 }
 
-/// Accepts connections until `stop_signal` completes.
+/// Accepts connections until `stop_signal` completes. They take turns among `runtimes`.
 pub(crate) async fn serve_http(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-    router: Router,
-    table: ConnectionTable,
+    routes: HttpRoutes,
+    (table, runtimes): (ConnectionTable, Vec<Handle>),
     stop_signal: impl Future<Output = ()>,
 ) -> ConnectionDrain {
     let (drain, mut stop_signal) = (watch::Sender::new(()), pin!(stop_signal));
+    let (routes, mut runtimes) = (Arc::new(routes), runtimes.iter().cycle());
     loop {
         // Closing the listener resets the connections in its backlog, so those come first.
         let stream = tokio::select! {
@@ -77,20 +106,26 @@ pub(crate) async fn serve_http(
             () = &mut stop_signal => return ConnectionDrain(drain),
         };
         stream.set_nodelay(true).ok();
-        let (tls, router, drain) = (tls.clone(), router.clone(), drain.subscribe());
+        let (tls, routes, drain) = (tls.clone(), Arc::clone(&routes), drain.subscribe());
+        let stream = stream.into_std();
         let serve = move |slot| async move {
-            let Some(tls) = tls else { return serve_connection(stream, router, slot, drain).await };
+            // This registers the socket with the runtime that serves it.
+            let stream = match stream.and_then(TcpStream::from_std) {
+                Ok(stream) => stream,
+                Err(error) => return tracing::warn!(%error, "cannot serve an HTTP connection"),
+            };
+            let Some(tls) = tls else { return serve_connection(stream, routes, slot, drain).await };
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                serve_connection(stream, router, slot, drain).await;
+                serve_connection(stream, routes, slot, drain).await;
             }
         };
-        table.spawn_connection(serve).await;
+        table.spawn_connection_on(runtimes.next().expect("runtimes is not empty"), serve).await;
     }
 }
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
-    router: Router,
+    routes: Arc<HttpRoutes>,
     slot: ConnectionSlot,
     mut drain: watch::Receiver<()>,
 ) {
@@ -107,7 +142,7 @@ async fn serve_connection(
     builder.http2().max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize);
     let open_requests = watch::Sender::new(());
     let service = service_fn(|request| {
-        serve_request(router.clone(), slot.clone(), open_requests.subscribe(), request)
+        serve_request(Arc::clone(&routes), slot.clone(), open_requests.subscribe(), request)
     });
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let result = tokio::select! {
@@ -139,7 +174,7 @@ async fn wait_until_idle(open_requests: &watch::Sender<()>) {
 
 /// Keeps `open_request` until the response is written.
 async fn serve_request(
-    router: Router,
+    routes: Arc<HttpRoutes>,
     slot: ConnectionSlot,
     open_request: watch::Receiver<()>,
     request: Request<Incoming>,
@@ -154,7 +189,7 @@ async fn serve_request(
             create_overload_response()
         } else {
             let request = track_request(request, &slot, &guard, stream_bytes);
-            TowerToHyperService::new(router).call(request).await?
+            routes.answer_request(request).await
         };
     // HTTP/2 takes no frame while the caller grants no window.
     let body_bytes = response.body().size_hint().lower() as usize;

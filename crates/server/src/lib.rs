@@ -6,6 +6,7 @@
 mod backup;
 mod clients;
 mod connection_table;
+mod connection_threads;
 mod driver;
 mod duration_setting;
 mod error;
@@ -29,7 +30,7 @@ mod workers;
 pub use duration_setting::DurationSetting;
 pub use error::ServerError;
 pub use gateway::GatewayServer;
-pub use http::HttpApi;
+pub use http::{ApiRouter, HttpApi};
 pub use memory_limit::find_memory_bytes;
 pub use node_file::NodeFile;
 pub use process::{count_available_cores, lower_thread_priority, raise_open_file_limit};

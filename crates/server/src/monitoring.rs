@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::input::InputSender;
 use crate::metrics::{ServerStatus, create_node_registry};
 
+pub(crate) const MONITORING_PATHS: [&str; 3] = ["/livez", "/readyz", "/metrics"];
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 

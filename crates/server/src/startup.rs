@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::backup::{create_restorer, spawn_uploader};
 use crate::connection_table::ConnectionTable;
 use crate::driver::Driver;
-use crate::http::{HttpApi, serve_http};
+use crate::http::{HttpApi, HttpRoutes, serve_http};
 use crate::input::{Input, InputSender, create_input_queue};
 use crate::legacy_reader::LegacyReader;
 use crate::listener::{accept_connections, bind_listener};
@@ -175,10 +175,21 @@ fn start_http(
     let _context = runtime.enter();
     let row = file.genesis.find_node(file.id).map_or(0, |record| record.row);
     let monitor = Monitor { inputs, row, api_registry: Arc::new(api.registry) };
-    let router = monitor.create_router().merge(api.router);
+    let routes = HttpRoutes {
+        monitoring: monitor.create_router(),
+        api: api.router,
+        is_stopping: Arc::default(),
+    };
     let tls = file.is_https_enabled().then(|| create_https_acceptor(&file.credentials));
     let listener = bind_listener(file.http_address)?;
-    tokio::spawn(serve_http(listener, tls.transpose()?, router, table, std::future::pending()));
+    let connections = (table, vec![runtime.handle().clone()]);
+    tokio::spawn(serve_http(
+        listener,
+        tls.transpose()?,
+        routes,
+        connections,
+        std::future::pending(),
+    ));
     Ok(())
 }
 

@@ -17,7 +17,7 @@ use super::outbox::{Batch, Outbox};
 use super::transport::{ReadResult, Transport, WriteBatch, WriteEvent, WriteEvents};
 use crate::BenchError;
 use crate::cpu_usage::measure_thread;
-use crate::driver::{StepResult, TICK_INTERVAL};
+use crate::driver::{StepResult, select_tick_interval};
 use crate::measurements::RequestKind;
 use crate::session::Session;
 
@@ -86,7 +86,8 @@ impl Caller {
 
     async fn send_traffic(mut self, start_time: Instant) -> Result<StepResult, BenchError> {
         let previous_send_count = self.session.client.get_statistics().sent_operation_count;
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        let tick_interval = select_tick_interval(&self.session.client);
+        let mut ticks = tokio::time::interval(tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let (mut pending, mut is_sending) = (PendingRequests::default(), true);
         loop {
@@ -94,7 +95,7 @@ impl Caller {
                 _ = ticks.tick(), if is_sending => {
                     let now = start_time.elapsed();
                     is_sending = self.queue_due_requests(now) || now < self.plan.duration;
-                    self.send_due_batches(is_sending.then(|| now + TICK_INTERVAL), &mut pending);
+                    self.send_due_batches(is_sending.then(|| now + tick_interval), &mut pending);
                 }
                 Some((batch, event)) = pending.batches.next() => {
                     self.record_batch_event(start_time.elapsed(), batch, event?, &mut pending);

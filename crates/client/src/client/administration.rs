@@ -44,7 +44,7 @@ impl Client {
 
     /// Returns the configuration in use, which any response from a node keeps up to date.
     pub fn get_cached_config(&self) -> Arc<ClusterConfig> {
-        self.handle.drivers.get_first_driver().read_core(|core| core.get_config().clone())
+        Arc::clone(&self.handle.drivers.get_first_driver().read_snapshot().config)
     }
 
     pub async fn get_node_statuses(&self) -> Vec<(NodeRecord, Result<NodeStatus, ClientError>)> {

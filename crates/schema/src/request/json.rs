@@ -3,7 +3,10 @@
 use serde::de::DeserializeOwned;
 use serde_ignored::Path;
 
+use super::strict::parse_strictly;
 use crate::{FieldError, quote_text};
+
+const MAX_OTHER_FIELD_COUNT: usize = 3;
 
 pub(super) fn require_object(json: &str) -> Result<(), FieldError> {
     // serde would also accept an array, by position.
@@ -16,6 +19,10 @@ pub(super) fn parse_object<T: DeserializeOwned>(
     json: &str,
     other_fields: &[&str],
 ) -> Result<T, FieldError> {
+    // Tracking the names of fields is slow, so only a failed parse is repeated with it.
+    if let Some(value) = parse_strictly(json, other_fields, &mut [None; MAX_OTHER_FIELD_COUNT]) {
+        return Ok(value);
+    }
     require_object(json)?;
     let mut unknown_field = None;
     let mut deserializer = serde_json::Deserializer::from_str(json);
@@ -28,7 +35,6 @@ pub(super) fn parse_object<T: DeserializeOwned>(
         let message = format!("unknown field {} for this type of operation", quote_text(&field));
         return Err(FieldError::new(quote_text(&field).trim_matches('"'), message));
     }
-    // Tracking the path is slow, so only a failed parse is repeated with it.
     let value = parsed.or_else(|_| parse_known_fields(json))?;
     deserializer.end().map_err(|error| convert_error(".", &error))?;
     Ok(value)

@@ -10,6 +10,8 @@ mod json;
 mod lookup;
 mod payment;
 mod settlement;
+mod strict;
+mod valid_operation;
 mod valid_transfer;
 
 use std::borrow::Cow;
@@ -32,6 +34,7 @@ pub use self::settlement::{
     CaptureRequest, RefundLegRequest, RefundRequest, SettlementRequest, VoidRequest,
     parse_settlement,
 };
+pub use self::valid_operation::ValidOperation;
 pub use self::valid_transfer::ValidTransfer;
 use crate::{FieldError, OperationId, OperationType};
 

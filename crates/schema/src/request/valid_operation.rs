@@ -1,0 +1,136 @@
+//! Parses a valid operation of a frequent type in one pass, where [`Envelope`](super::Envelope)
+//! needs two.
+//!
+//! It accepts a subset of what `Envelope` accepts, with the same result.
+
+use mergeledger_types::{Body, Operation, PaymentId};
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+
+use super::strict::parse_strictly;
+use super::{
+    CaptureRequest, HoldRequest, RefundRequest, SettlementRequest, TransferRequest, VoidRequest,
+};
+use crate::{FieldError, OperationId};
+
+pub struct ValidOperation<'a> {
+    /// The caller's spelling of the ID, or of a settlement's key.
+    pub id_text: &'a str,
+    pub operation: Operation,
+}
+
+impl<'a> ValidOperation<'a> {
+    /// After `None`, use `Envelope`.
+    pub fn parse_json(json: &'a str) -> Option<Self> {
+        let type_name = guess_type_name(json)?;
+        let parsed = match type_name {
+            "transfer" => parse_payment(json, type_name, TransferRequest::into_body),
+            "hold" => parse_payment(json, type_name, HoldRequest::into_body),
+            "capture" => parse_settlement::<CaptureRequest>(json, type_name, "hold_id"),
+            "void" => parse_settlement::<VoidRequest>(json, type_name, "hold_id"),
+            "refund" => parse_settlement::<RefundRequest>(json, type_name, "payment_id"),
+            _ => None,
+        };
+        parsed.filter(|parsed| parsed.operation.validate().is_ok())
+    }
+}
+
+/// The text may also occur in another field, so the parse confirms the guess.
+fn guess_type_name(json: &str) -> Option<&str> {
+    const NAME: &str = r#""type":"#;
+    let offset = memchr::memmem::find(json.as_bytes(), NAME.as_bytes())? + NAME.len();
+    let text = json[offset..].trim_ascii_start().strip_prefix('"')?;
+    Some(&text[..text.bytes().position(|byte| byte == b'"')?])
+}
+
+fn parse_payment<'a, T: DeserializeOwned>(
+    json: &'a str,
+    type_name: &str,
+    into_body: impl FnOnce(T) -> Result<Body, FieldError>,
+) -> Option<ValidOperation<'a>> {
+    let mut values = [None; 2];
+    let request = parse_strictly(json, &["type", "id"], &mut values)?;
+    let [actual_type, id] = values;
+    get_plain_text(actual_type).filter(|&name| name == type_name)?;
+    let (id_text, id) = parse_id(id)?;
+    Some(ValidOperation { id_text, operation: Operation { id, body: into_body(request).ok()? } })
+}
+
+fn parse_settlement<'a, T: SettlementRequest>(
+    json: &'a str,
+    type_name: &str,
+    parent_field: &str,
+) -> Option<ValidOperation<'a>> {
+    let mut values = [None; 3];
+    let request: T = parse_strictly(json, &["type", "key", parent_field], &mut values)?;
+    let [actual_type, key, parent] = values;
+    get_plain_text(actual_type).filter(|&name| name == type_name)?;
+    let ((id_text, key), (_, parent)) = (parse_id(key)?, parse_id(parent)?);
+    let operation = request.into_settlement(parent, key).ok()?.into_operation();
+    Some(ValidOperation { id_text, operation })
+}
+
+fn parse_id(value: Option<&RawValue>) -> Option<(&str, PaymentId)> {
+    let text = get_plain_text(value)?;
+    Some((text, OperationId::derive_payment_id(text).ok()?))
+}
+
+/// Returns the content of a string without escapes.
+fn get_plain_text(value: Option<&RawValue>) -> Option<&str> {
+    let text = value?.get().strip_prefix('"')?.strip_suffix('"')?;
+    (!text.contains('\\')).then_some(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::request::Envelope;
+
+    #[test]
+    fn agrees_with_envelope_after_any_one_change() {
+        let leg = r#""from":1,"to":"2","amount":"5","asset":1"#;
+        let changes = format!(
+            r#""id":"b" "id":"" "id":7 "id":null "type":"mint" "type":null "type":"transfer" "to":1
+            "from":null "amount":0 "amount":1.0 "amount":9007199254740992 "code":7 "code":null
+            "reference":"9" "memo":1 "legs":null "legs":[] "legs":[{{{leg}}},{{{leg}}}]
+            "legs":[{{{leg},"memo":1}}] "legs":[{{{leg},"to":3}}] "type":"hold" "type":"void"
+            "key":"b" "key":null "hold_id":"b" "payment_id":"b" "amount":null "amount":"3"
+            "extra_legs":[{{{leg}}}] "extra_legs":[{{{leg},"memo":1}}] "release_remainder":true
+            "legs":[{{"leg":0,"amount":1}}] "legs":[{{"leg":0,"amuont":1}}] "amuont":1"#
+        );
+        let operations = [
+            format!(r#""id":"a" "type":"transfer" {}"#, leg.replace(',', " ")),
+            format!(r#""id":"a" "type":"transfer" "legs":[{{{leg}}}]"#),
+            format!(r#""id":"a" "type":"hold" "expires_in_seconds":9 {}"#, leg.replace(',', " ")),
+            r#""key":"a" "type":"capture" "hold_id":"h""#.to_owned(),
+            r#""key":"a" "type":"void" "hold_id":"h""#.to_owned(),
+            r#""key":"a" "type":"refund" "payment_id":"h""#.to_owned(),
+        ];
+        for operation in operations {
+            let (fields, mut valid_count) = (Vec::from_iter(operation.split_whitespace()), 0);
+            for range in (0..fields.len()).flat_map(|index| [index..index, index..index + 1]) {
+                for change in changes.split_whitespace() {
+                    let mut fields = fields.clone();
+                    fields.splice(range.clone(), [change]);
+                    let json = format!("{{{}}}", fields.join(","));
+                    let actual = ValidOperation::parse_json(&json).map(|valid| valid.operation);
+                    let expected = Envelope::parse_json(&json).and_then(|it| it.parse_operation());
+                    assert_eq!(actual, expected.ok(), "{json}");
+                    valid_count += usize::from(actual.is_some());
+                }
+            }
+            assert!(valid_count > 10, "{operation} has {valid_count} valid changes");
+        }
+    }
+
+    #[test]
+    fn leaves_escapes_and_a_misleading_type_to_envelope() {
+        for json in [
+            r#"{"key":"\u0061","type":"void","hold_id":"h"}"#,
+            r#"{"key":"a","hold_id":"h","x\"type":"void"}"#,
+            r#"{"key":"a","hold_id":"h","type" :"capture","memo":{"type":"void"}}"#,
+        ] {
+            assert!(ValidOperation::parse_json(json).is_none(), "{json}");
+        }
+    }
+}
