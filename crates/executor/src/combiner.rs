@@ -74,7 +74,8 @@ impl CombinedDemands {
     /// it has a wide link, or if its total reaches [`WIDE_LINK_FLAG`].
     fn sum_links(&self, has_netting: bool) -> (Vec<DemandAmounts>, Vec<u32>, Vec<WideAmounts>) {
         let mut amounts = vec![DemandAmounts { total: 0, smallest: u64::MAX }; self.keys.len()];
-        let (mut counts, mut wide_amounts) = (vec![0; amounts.len()], Vec::new());
+        let (mut counts, mut wide_amounts) =
+            (vec![0; amounts.len()], Vec::with_capacity(self.wide_links.len()));
         for link in &self.links {
             counts[link.demand_index as usize] += 1;
             let amounts = &mut amounts[link.demand_index as usize];
@@ -141,6 +142,8 @@ fn link_deltas(
     let mut links = Vec::with_capacity(max_delta_count + max_delta_count / 16);
     let mut keys = Vec::with_capacity(max_delta_count);
     let (mut deltas, mut wide_links) = (Vec::new(), Vec::new());
+    // Beyond two per payment, every second link may be netted, as those of a payee's fee are.
+    wide_links.reserve(max_delta_count.saturating_sub(2 * payments.size_hint().0));
     for (position, tier) in payments {
         let item = worklist.get_item(position);
         let rank = Rank::new(item.age, tier);

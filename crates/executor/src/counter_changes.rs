@@ -72,10 +72,27 @@ impl CounterChange {
     #[inline(always)]
     pub fn new(account_index: AccountIndex, old: &Counters, new: &Counters) -> Self {
         let (old, new) = (old.to_words(), new.to_words());
-        Self {
-            account_index,
-            differences: std::array::from_fn(|index| new[index].wrapping_sub(old[index])),
+        let mut differences = new;
+        for index in 0..COUNTER_COUNT {
+            differences[index] = new[index].wrapping_sub(old[index]);
         }
+        Self { account_index, differences }
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.differences.iter().fold(0, |bits, difference| bits | difference) == 0
+    }
+
+    /// Returns the same change, if it concerns only `held`, the day and that day's debits. The other
+    /// differences are then constants for the compiler.
+    #[inline(always)]
+    pub fn to_daily_debit_change(&self) -> Option<Self> {
+        let [held, day, amount, _, _, _, count, ..] = self.differences;
+        let differences = [held, day, amount, 0, 0, 0, count, 0, 0, 0];
+        let pairs = differences.iter().zip(&self.differences);
+        (pairs.fold(0, |bits, (left, right)| bits | left ^ right) == 0)
+            .then_some(Self { differences, ..*self })
     }
 
     pub fn to_inverse(self) -> Self {
@@ -84,10 +101,11 @@ impl CounterChange {
 
     #[inline(always)]
     pub fn apply_to_counters(&self, counters: &Counters) -> Counters {
-        let words = counters.to_words();
-        Counters::from_words(std::array::from_fn(|index| {
-            words[index].wrapping_add(self.differences[index])
-        }))
+        let mut words = counters.to_words();
+        for (word, difference) in words.iter_mut().zip(&self.differences) {
+            *word = word.wrapping_add(*difference);
+        }
+        Counters::from_words(words)
     }
 }
 

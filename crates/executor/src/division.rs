@@ -46,7 +46,7 @@ pub fn reserve_demands<'a>(
         if demand.kind.draws_on_limits() { total } else { 0 }
     });
     for (target, demand) in settlements {
-        let account = owner.get_usage(table, target.get_usage_index()).0;
+        let account = owner.get_staged_account(table, target.get_usage_index());
         if demand.kind == DemandKind::Capture {
             owner.checked_usage_indices.push(target.get_usage_index());
         }

@@ -26,17 +26,36 @@ pub fn chain_word(checksum: u64, word: u64) -> u64 {
     product ^ product >> 32
 }
 
+/// Is the checksum of a summary.
 #[inline(always)]
-pub fn hash_account(
-    account @ &Account { id, asset, balance, limits, reference, .. }: &Account,
-) -> u64 {
+pub fn hash_account(account: &Account) -> u64 {
+    let period_hash =
+        hash_period_limits(&account.limits.periods).wrapping_add(hash_counters(&account.into()));
+    let mut hash = 1;
+    for &word in &list_account_words(account) {
+        hash = chain_word(hash, word);
+    }
+    hash.wrapping_add((hash | 1).wrapping_mul(period_hash))
+}
+
+/// Covers what no payment changes. Every change of one word changes it.
+#[inline(always)]
+pub fn hash_settings(account: &Account) -> u64 {
+    let words = list_account_words(&Account { balance: 0, ..*account });
+    chain_word(hash_period_limits(&account.limits.periods), sum_weighted_words(words))
+}
+
+#[inline(always)]
+fn list_account_words(
+    &Account { id, asset, balance, limits, reference, .. }: &Account,
+) -> [u64; 9] {
     let flags = [
         limits.debits_frozen,
         limits.credits_frozen,
         limits.debit_cap_per_block.is_some(),
         limits.credit_cap_per_block.is_some(),
     ];
-    let words = [
+    [
         id.0,
         balance.cast_unsigned(),
         limits.floor.cast_unsigned(),
@@ -46,14 +65,7 @@ pub fn hash_account(
         reference as u64,
         (reference >> 64) as u64,
         u64::from(asset.0) << 32 | pack_flags(flags),
-    ];
-    let period_hash =
-        hash_period_limits(&limits.periods).wrapping_add(hash_counters(&account.into()));
-    let mut hash = 1;
-    for &word in &words {
-        hash = chain_word(hash, word);
-    }
-    hash.wrapping_add((hash | 1).wrapping_mul(period_hash))
+    ]
 }
 
 /// Gives each flag a byte. The compiler does not inline `array::map` into a loop over accounts.
@@ -89,9 +101,11 @@ pub fn hash_counters(counters: &Counters) -> u64 {
 /// The weights are odd, so every change of one word changes the sum.
 #[inline(always)]
 fn sum_weighted_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
-    let mut sum = 0u64;
-    for &word in &words {
-        sum = sum.wrapping_add(word).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+    // The weights are constants after unrolling, so the products are independent.
+    let (mut sum, mut weight) = (0u64, 1u64);
+    for &word in words.iter().rev() {
+        weight = weight.wrapping_mul(0xD6E8_FEB8_6659_FD93);
+        sum = sum.wrapping_add(word.wrapping_mul(weight));
     }
     sum
 }

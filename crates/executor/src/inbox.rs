@@ -108,20 +108,34 @@ impl Inbox {
 
     /// Removes and returns what [`crate::Outbox::attach_prefixes`] has added to the messages.
     pub(crate) fn detach_prefixes(&mut self, marker: u8) -> Result<Self, DecodeError> {
-        let (mut prefixes, mut remainders) = (Self::default(), Self::default());
-        for Span { source, buffer_index, start, length } in self.sort_spans(ShardOrder::ASCENDING) {
-            let (buffer, end) = (&self.buffers[buffer_index as usize], (start + length) as usize);
-            let mut input = &buffer[start as usize..end];
+        self.prefetch_messages();
+        let (mut prefix_spans, mut remainder_spans) =
+            (Vec::with_capacity(self.spans.len()), Vec::new());
+        for span in self.sort_spans(ShardOrder::ASCENDING) {
+            let (mut input, end) = (self.get_bytes(&span), span.start + span.length);
             if input[0] == marker {
-                let (_, prefix_length): (u8, usize) = decode_prefix(&mut input)?;
-                let prefix_start = end - input.len();
-                input = input.get(prefix_length..).ok_or(DecodeError::Truncated)?;
-                prefixes.insert_message(source, buffer, prefix_start..end - input.len());
+                let (_, length): (u8, u32) = decode_prefix(&mut input)?;
+                let start = end - input.len() as u32;
+                input = input.get(length as usize..).ok_or(DecodeError::Truncated)?;
+                prefix_spans.push(Span { start, length, ..span });
             }
-            remainders.insert_message(source, buffer, end - input.len()..end);
+            let length = input.len() as u32;
+            remainder_spans.extend((length > 0).then_some(Span {
+                start: end - length,
+                length,
+                ..span
+            }));
         }
-        *self = remainders;
+        prefix_spans.retain(|span| span.length > 0);
+        let prefixes = self.select_spans(prefix_spans);
+        *self = self.select_spans(remainder_spans);
         Ok(prefixes)
+    }
+
+    /// `spans` must refer to the buffers of `self`.
+    fn select_spans(&self, spans: Vec<Span>) -> Self {
+        let byte_count = spans.iter().map(|span| span.length as usize).sum();
+        Self { buffers: self.buffers.clone(), spans, byte_count, source_limit: self.source_limit }
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {

@@ -2,7 +2,7 @@
 //!
 //! A bug in the merge rule has equal digests on all replicas, so this check shares no code with it.
 
-use mergeledger_types::Account;
+use mergeledger_types::{Account, AccountId};
 
 use crate::table::Record;
 use crate::usage::UsageExtension;
@@ -68,15 +68,15 @@ pub fn compute_checked_account(
         *count = add_usage(count_limits[side].map(u64::from), (*count).into(), increase) as u32;
     }
     if !is_valid {
-        report_violation(*account, gross, extension);
+        report_violation(account.id, gross, extension);
     }
     let period_usage = usage.with_amounts(amounts).with_counts(counts);
     Account { balance: balance as i64, held: held as u64, period_usage, ..*account }
 }
 
 #[cold]
-fn report_violation(account: Account, gross: [u128; 2], extension: &UsageExtension) -> ! {
-    panic!("gross amounts {gross:?} and {extension:?} break the limits of {account:?}")
+fn report_violation(account: AccountId, gross: [u128; 2], extension: &UsageExtension) -> ! {
+    panic!("gross amounts {gross:?} and {extension:?} break the limits of account {account}")
 }
 
 #[cold]
@@ -91,7 +91,7 @@ fn report_plain_violation(record: &Record, debits: u128, credits: u128) -> ! {
 mod tests {
     use std::panic::catch_unwind;
 
-    use mergeledger_types::{AccountId, AssetId, Limits, PeriodLimits, PeriodUsage};
+    use mergeledger_types::{AssetId, Limits, PeriodLimits, PeriodUsage};
 
     use super::*;
     use crate::release::held_changes::HeldChange;

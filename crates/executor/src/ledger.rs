@@ -38,6 +38,8 @@ pub struct ShardLedger {
     staged_block: Option<StagedBlock>,
     /// Consecutive, and ending with that of the newest block.
     before_images: VecDeque<BeforeImage>,
+    /// The sum of their memory.
+    image_bytes: usize,
     oldest_pinned_block: Option<BlockNumber>,
 }
 
@@ -62,6 +64,7 @@ impl ShardLedger {
             state,
             staged_block: None,
             before_images: VecDeque::new(),
+            image_bytes: 0,
             oldest_pinned_block: None,
         }
     }
@@ -125,9 +128,9 @@ impl ShardLedger {
 
     /// Returns the memory of the account table, the open holds and the before-images.
     pub fn get_memory_bytes(&self) -> u64 {
-        let image_bytes: usize = self.before_images.iter().map(BeforeImage::get_memory_bytes).sum();
-        (self.state.table.get_memory_bytes() + self.state.holds.get_memory_bytes() + image_bytes)
-            as u64
+        (self.state.table.get_memory_bytes()
+            + self.state.holds.get_memory_bytes()
+            + self.image_bytes) as u64
     }
 
     /// Starts and stages the block after [`Self::get_block`], for a caller that does not pipeline.
@@ -311,7 +314,7 @@ impl ShardLedger {
             state.supply.entry(asset).or_default().add_supply(change);
         }
         let replace_limits = |(index, limits)| (index, state.table.replace_limits(index, limits));
-        self.before_images.push_back(BeforeImage {
+        let image = BeforeImage {
             previous_limits: new_limits.into_iter().map(replace_limits).collect(),
             previous_digest: std::mem::replace(&mut state.digest, digest),
             previous_timestamp_micros: std::mem::replace(
@@ -327,7 +330,9 @@ impl ShardLedger {
             supply_changes: decisions.supply_changes,
             hold_changes: decisions.settlements.hold_changes,
             effects_bytes: bytes.len(),
-        });
+        };
+        self.image_bytes += image.get_memory_bytes();
+        self.before_images.push_back(image);
         self.drop_expired_images();
         FinishedBlock {
             decided,
@@ -351,8 +356,9 @@ impl ShardLedger {
         let pinned_count =
             self.oldest_pinned_block.map_or(0, |block| self.state.block.0.saturating_sub(block.0));
         let retained_count = pinned_count.max(self.count_readable_blocks());
-        while self.before_images.len() as u64 > retained_count {
-            self.before_images.pop_front();
+        let expired_count = (self.before_images.len() as u64).saturating_sub(retained_count);
+        for image in self.before_images.drain(..expired_count as usize) {
+            self.image_bytes -= image.get_memory_bytes();
         }
     }
 

@@ -56,7 +56,9 @@ impl Messages {
         let mut offsets = Vec::with_capacity(self.offsets.len());
         offsets.push(0);
         for destination in (0..self.offsets.len() - 1).map(|index| ShardId(index as u16)) {
-            bytes.extend_from_slice(self.get_message(destination));
+            if let message @ [_, ..] = self.get_message(destination) {
+                bytes.extend_from_slice(message);
+            }
             write_suffix(destination, self.get_message(destination).len(), &mut bytes);
             offsets.push(bytes.len() as u32);
         }
@@ -107,13 +109,9 @@ impl Outbox {
         if self.messages.is_none() {
             return later;
         }
-        let (mut bytes, mut offsets) = (Vec::new(), vec![0]);
-        for destination in shard_count.iter_shards() {
-            bytes.extend_from_slice(self.get_message(destination));
-            bytes.extend_from_slice(later.get_message(destination));
-            offsets.push(bytes.len() as u32);
-        }
-        Self::from_messages(Messages::from_offsets(bytes, offsets))
+        later.prepend_bytes(self.get_byte_count(), shard_count, |destination, output| {
+            output.extend_from_slice(self.get_message(destination));
+        })
     }
 
     /// Starts each message with `marker`, the length of that of `prefixes`, and its bytes.
@@ -123,9 +121,31 @@ impl Outbox {
         prefixes: &Self,
         shard_count: ShardCount,
     ) -> Self {
-        let create_record = |shard| (shard, (marker, prefixes.get_message(shard)));
-        let records = Vec::from_iter(shard_count.iter_shards().map(create_record));
-        Self::from_records(shard_count, &records).concatenate_messages(self, shard_count)
+        let expected_bytes = prefixes.get_byte_count() + 4 * shard_count.to_usize();
+        self.prepend_bytes(expected_bytes, shard_count, |destination, output| {
+            encode_into(&(marker, prefixes.get_message(destination).len()), output);
+            output.extend_from_slice(prefixes.get_message(destination));
+        })
+    }
+
+    /// Starts each message with what `write_prefix` appends, which is about `expected_bytes` in all.
+    #[inline]
+    pub(crate) fn prepend_bytes(
+        &self,
+        expected_bytes: usize,
+        shard_count: ShardCount,
+        mut write_prefix: impl FnMut(ShardId, &mut Vec<u8>),
+    ) -> Self {
+        let mut bytes = Vec::with_capacity(self.get_byte_count() + expected_bytes);
+        let mut offsets = vec![0; shard_count.to_usize() + 1];
+        for (destination, end) in shard_count.iter_shards().zip(&mut offsets[1..]) {
+            write_prefix(destination, &mut bytes);
+            if let message @ [_, ..] = self.get_message(destination) {
+                bytes.extend_from_slice(message);
+            }
+            *end = bytes.len() as u32;
+        }
+        Self::from_messages(Messages::from_offsets(bytes, offsets))
     }
 
     pub(crate) fn from_messages(messages: Messages) -> Self {
@@ -169,6 +189,9 @@ impl MessagesBuilder {
     }
 
     pub fn build_messages(self, shard_count: ShardCount) -> Messages {
+        if self.records.is_empty() {
+            return Messages::new(shard_count);
+        }
         // Each cursor ends at the end of its message.
         let mut offsets = vec![0; shard_count.to_usize() + 1];
         let cursors = &mut offsets[1..];

@@ -162,7 +162,9 @@ impl Owner {
         }
     }
 
-    fn get_staged_account(&self, table: &AccountTable, index: AccountIndex) -> Account {
+    #[inline(always)]
+    pub fn get_staged_account(&self, table: &AccountTable, usage_index: usize) -> Account {
+        let index = self.usages[usage_index].account_index;
         self.staged_limits.stage_account(index, table.get_account(index))
     }
 
@@ -255,11 +257,12 @@ impl Owner {
     }
 
     /// Returns the account with its snapshot balance, and its used amounts.
+    #[inline]
     pub fn get_usage(&self, table: &AccountTable, usage_index: usize) -> (Account, UsedAmounts) {
         let usage = &self.usages[usage_index];
         let extension = self.extensions.find_extension(usage_index).copied().unwrap_or_default();
         (
-            self.get_staged_account(table, usage.account_index),
+            self.get_staged_account(table, usage_index),
             UsedAmounts { gross: usage.get_amounts(&self.large_amounts), extension },
         )
     }
@@ -534,10 +537,13 @@ fn compute_extended_difference(
             let new_account = compute_checked_account(&account, gross, extension);
             let (old, new) =
                 (Counters { held: account.held, period_usage }, Counters::from(&new_account));
-            if new != old {
-                counter_changes.push(CounterChange::new(found.index, &old, &new));
+            let change = CounterChange::new(found.index, &old, &new);
+            if !change.is_empty() {
+                counter_changes.push(change);
             }
-            if staged_limits.cap_window.is_some()
+            if (account.limits.debit_cap_per_block.or(account.limits.credit_cap_per_block))
+                .is_some()
+                && staged_limits.cap_window.is_some()
                 && let Some(amounts) = select_capped_amounts(&account.limits, gross)
             {
                 capped_amounts.push((found.index, amounts));

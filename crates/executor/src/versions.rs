@@ -13,7 +13,7 @@ use crate::counter_changes::{CounterColumns, Counters};
 use crate::effects::{BalanceColumns, SupplyByAsset};
 use crate::hash::hash_account;
 use crate::holds::{HoldChange, HoldTable};
-use crate::table::{AccountIndex, AccountTable};
+use crate::table::{AccountIndex, AccountTable, CACHED_ACCOUNT_COUNT};
 
 const SUMMARY_PAGE_SIZE: usize = 4096;
 
@@ -99,13 +99,20 @@ pub struct Snapshot<'a> {
 
 impl Snapshot<'_> {
     pub fn read_accounts(&self, ids: &[AccountId]) -> Vec<Option<Account>> {
-        let mut indices = self.table.find_indices(ids);
-        indices
-            .iter_mut()
-            .for_each(|index| *index = index.filter(|&index| index < self.account_count));
-        let mut accounts: Vec<_> =
-            indices.iter().map(|&index| Some(self.table.get_account(index?))).collect();
-        self.table.verify_lookups(ids, &indices);
+        let (mut indices, mut accounts) = (Vec::new(), Vec::with_capacity(ids.len()));
+        for ids in ids.chunks(CACHED_ACCOUNT_COUNT) {
+            let first_position = indices.len();
+            indices.extend(self.table.find_indices(ids));
+            for (&id, index) in ids.iter().zip(&mut indices[first_position..]) {
+                let account = index.map(|index| self.table.get_account(index));
+                match *index {
+                    Some(index) => self.table.verify_accounts(index..index + 1),
+                    None => self.table.verify_absence(id),
+                }
+                *index = index.filter(|&index| index < self.account_count);
+                accounts.push(account.filter(|_| index.is_some()));
+            }
+        }
         for image in self.later_images.clone().rev() {
             let columns = image.decode_columns();
             for (&index, account) in indices.iter().zip(&mut accounts) {

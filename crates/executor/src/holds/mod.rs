@@ -9,6 +9,7 @@ mod replay;
 mod table;
 
 use mergeledger_types::{Hold, HoldState, HoldStatus, ParentLeg, ParentState, PaymentId};
+use smallvec::SmallVec;
 
 pub use self::changes::HoldChange;
 pub use self::columns::{decode_hold_changes, encode_hold_changes};
@@ -57,7 +58,7 @@ impl OpenHold {
         let leg = ParentLeg { source: from, payer: from, asset, remainder, is_refund: false };
         let status = HoldStatus::Open;
         ParentState {
-            legs: smallvec::smallvec![leg],
+            legs: SmallVec::from_buf_and_len([leg; 2], 1),
             hold: Some(HoldState { to, placed_at_micros, expires_at_micros, status }),
             code: self.code,
             reference: self.reference,

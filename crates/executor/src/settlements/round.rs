@@ -4,7 +4,7 @@ use mergeledger_types::ShardCount;
 
 use crate::demand::SETTLEMENT_MARKER;
 use crate::inbox::Inbox;
-use crate::message::{Messages, Outbox};
+use crate::message::Outbox;
 
 #[derive(Default)]
 pub struct SettlementRound {
@@ -29,11 +29,7 @@ pub fn mark_messages(outbox: Outbox, is_marked: bool, shard_count: ShardCount) -
     if !is_marked {
         return outbox;
     }
-    let markers = Messages::from_offsets(
-        vec![SETTLEMENT_MARKER; shard_count.to_usize()],
-        Vec::from_iter(0..=u32::from(shard_count.0)),
-    );
-    Outbox::from_messages(markers).concatenate_messages(outbox, shard_count)
+    outbox.prepend_bytes(shard_count.to_usize(), shard_count, |_, it| it.push(SETTLEMENT_MARKER))
 }
 
 impl SettlementRound {

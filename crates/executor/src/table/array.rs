@@ -1,6 +1,7 @@
 //! Memory for data that is much larger than the CPU caches.
 
 use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
 
 use bytemuck::Pod;
 use memmap2::MmapMut;
@@ -53,7 +54,16 @@ pub enum PageSize {
 pub struct LargeArray<T> {
     storage: Storage<T>,
     page_size: PageSize,
+    /// The content of `storage`, which saves each access a branch and the checks of a cast.
+    elements: NonNull<[T]>,
 }
+
+// SAFETY: `elements` points into `storage`, which the array owns, and is used like a borrow of it.
+#[allow(unsafe_code)]
+unsafe impl<T: Send> Send for LargeArray<T> {}
+// SAFETY: as for `Send`.
+#[allow(unsafe_code)]
+unsafe impl<T: Sync> Sync for LargeArray<T> {}
 
 enum Storage<T> {
     Heap(Vec<T>),
@@ -67,11 +77,10 @@ enum Storage<T> {
 
 impl<T: Pod> LargeArray<T> {
     pub fn new(page_size: PageSize) -> Self {
-        Self { storage: Storage::Heap(Vec::new()), page_size }
+        Self { storage: Storage::Heap(Vec::new()), page_size, elements: NonNull::from(&mut [][..]) }
     }
 
     /// Truncates the array, or extends it with zeroed elements.
-    #[inline]
     pub fn resize_zeroed(&mut self, length: usize) {
         let byte_count = length * size_of::<T>();
         match &mut self.storage {
@@ -91,6 +100,12 @@ impl<T: Pod> LargeArray<T> {
             }
             _ => self.move_to_new_mapping(byte_count),
         }
+        self.elements = NonNull::from(match &mut self.storage {
+            Storage::Heap(elements) => &mut elements[..],
+            Storage::Mapped { mapping, start, end } => {
+                bytemuck::cast_slice_mut(&mut mapping[*start..*end])
+            }
+        });
     }
 
     #[cold]
@@ -129,23 +144,20 @@ impl<T: Pod> LargeArray<T> {
 impl<T: Pod> Deref for LargeArray<T> {
     type Target = [T];
 
-    #[inline]
+    #[inline(always)]
+    #[allow(unsafe_code)]
     fn deref(&self) -> &[T] {
-        match &self.storage {
-            Storage::Heap(elements) => elements,
-            Storage::Mapped { mapping, start, end } => bytemuck::cast_slice(&mapping[*start..*end]),
-        }
+        // SAFETY: only `resize_zeroed` changes `storage`, and it then sets `elements`. A move of the
+        // array moves neither a vector's buffer nor a mapping.
+        unsafe { self.elements.as_ref() }
     }
 }
 
 impl<T: Pod> DerefMut for LargeArray<T> {
-    #[inline]
+    #[inline(always)]
+    #[allow(unsafe_code)]
     fn deref_mut(&mut self) -> &mut [T] {
-        match &mut self.storage {
-            Storage::Heap(elements) => elements,
-            Storage::Mapped { mapping, start, end } => {
-                bytemuck::cast_slice_mut(&mut mapping[*start..*end])
-            }
-        }
+        // SAFETY: as in `deref`, and `&mut self` makes the access exclusive.
+        unsafe { self.elements.as_mut() }
     }
 }

@@ -5,16 +5,14 @@
 
 use std::ops::Range;
 
-use mergeledger_types::{Account, AccountId, PeriodUsage};
+use mergeledger_types::{Account, AccountId};
 
 use super::{AccountIndex, AccountTable, prefetch_value};
 use crate::counter_changes::Counters;
-use crate::hash::{hash_account, hash_counters, mix_words};
+use crate::hash::{hash_counters, hash_settings, mix_words};
 
-/// The verification of one account reads this many records.
-const GROUP_ACCOUNT_COUNT: usize = 8;
-/// Their cache lines fit in the first-level cache.
-const PREFETCHED_GROUP_COUNT: usize = 16;
+/// The records of a group share a cache line, so a verification reads no more lines than a lookup.
+const GROUP_ACCOUNT_COUNT: usize = 2;
 
 #[derive(Default)]
 pub struct GroupChecksums {
@@ -65,25 +63,13 @@ impl AccountTable {
         self.checksums.add_term(index, weigh_balance(index, difference));
     }
 
-    /// Verifies the account at each of `indices`, which are the results for `ids`. An account with a
-    /// corrupt ID is not found, so a missing one is verified through its candidate in the hash index.
-    pub fn verify_lookups(&self, ids: &[AccountId], indices: &[Option<AccountIndex>]) {
-        let guesses = self.index.guess_indices(ids.iter().copied());
-        let candidates = indices.iter().zip(guesses).map(|(index, guess)| index.unwrap_or(guess));
-        let candidates = Vec::from_iter(candidates.filter(|&it| it < self.get_account_count()));
-        for chunk in candidates.chunks(PREFETCHED_GROUP_COUNT) {
-            chunk.iter().for_each(|&index| self.prefetch_group(index));
-            chunk.iter().for_each(|&index| self.verify_accounts(index..index + 1));
+    /// Verifies that `id`, which a lookup has not found, is not the corrupt ID of its candidate in the
+    /// hash index.
+    pub fn verify_absence(&self, id: AccountId) {
+        let candidate = self.index.guess_indices([id].into_iter())[0];
+        if candidate < self.get_account_count() {
+            self.verify_accounts(candidate..candidate + 1);
         }
-    }
-
-    /// Overlaps the cache misses of the verification of the account at `index`.
-    fn prefetch_group(&self, index: AccountIndex) {
-        let start = index - index % GROUP_ACCOUNT_COUNT as AccountIndex;
-        let end = self.get_account_count().min(start + GROUP_ACCOUNT_COUNT as AccountIndex);
-        // A cache line holds two records.
-        self.prefetch_accounts((start..end).step_by(2));
-        (start..end).step_by(4).for_each(|index| self.details.prefetch_reference(index as usize));
     }
 
     /// Call it after reading the accounts, so that it covers a corruption during the read.
@@ -108,7 +94,7 @@ impl AccountTable {
 
 #[inline(always)]
 fn compute_term(index: AccountIndex, account: &Account) -> u64 {
-    hash_account(&Account { balance: 0, held: 0, period_usage: PeriodUsage::default(), ..*account })
+    hash_settings(account)
         .wrapping_add(weigh_balance(index, account.balance))
         .wrapping_add(weigh_counters(index, &account.into()))
 }
@@ -128,7 +114,7 @@ fn weigh_balance(index: AccountIndex, balance: i64) -> u64 {
 mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
-    use mergeledger_types::{AssetId, Limits, PeriodLimits, ShardCount, ShardId};
+    use mergeledger_types::{AssetId, Limits, PeriodLimits, PeriodUsage, ShardCount, ShardId};
     use proptest::prelude::*;
 
     use super::*;

@@ -25,7 +25,7 @@ use self::periods::PeriodTable;
 use self::prefetcher::DetailPrefetcher;
 use self::record::{HAS_HELD, HAS_PERIODS};
 pub use self::record::{MAX_USAGE_COUNT, Record};
-use crate::counter_changes::CounterChange;
+use crate::counter_changes::{CounterChange, Counters};
 use crate::hash::HashSeed;
 
 /// An account's position in its shard's creation order.
@@ -54,14 +54,11 @@ pub struct FoundAccount<'a> {
 }
 
 impl FoundAccount<'_> {
-    /// Returns the account, if its only period limits are those on a day's debits.
+    /// Returns the account without its reference, if it has a cap on a day's debits, and otherwise
+    /// at most a floor, a ceiling and a count of those debits.
     #[inline(always)]
     pub fn find_daily_debit_account(&self) -> Option<Account> {
-        let (periods, period_usage) = self.periods.find_daily_debit_limits(self.index as usize)?;
-        let mut record = *self.record;
-        record.set_flag(HAS_PERIODS, false);
-        let account = record.to_account(self.details, self.periods, self.index as usize);
-        Some(Account { limits: Limits { periods, ..account.limits }, period_usage, ..account })
+        self.record.find_daily_debit_account(self.details, self.periods, self.index as usize)
     }
 
     #[inline(always)]
@@ -164,9 +161,13 @@ impl AccountTable {
         self.index.find_account(&self.records, id)
     }
 
-    /// Like [`Self::find_index`] for each ID, with overlapping cache misses.
+    /// Like [`Self::find_index`] for each ID, with overlapping cache misses. It also prefetches all
+    /// fields of the accounts.
     pub fn find_indices(&self, ids: &[AccountId]) -> Vec<Option<AccountIndex>> {
         let (records, guesses) = (&*self.records, self.index.guess_indices(ids.iter().copied()));
+        let candidates = guesses.iter().copied().filter(|&it| it < self.get_account_count());
+        self.prefetch_accounts(candidates.clone());
+        candidates.for_each(|index| self.details.prefetch_reference(index as usize));
         let find_index =
             |(position, &id)| resolve_guess(records, &self.index, id, &guesses, position);
         ids.iter().enumerate().map(find_index).collect()
@@ -244,23 +245,40 @@ impl AccountTable {
     pub fn apply_counter_changes(&mut self, changes: &[CounterChange]) -> u64 {
         let mut checksum = 0u64;
         for change in changes {
-            let (account_index, index) = (change.account_index, change.account_index as usize);
-            let record = &mut self.records[index];
-            let old = record.get_counters(&self.details, &self.periods, index);
-            let new = change.apply_to_counters(&old);
-            if new.held != old.held {
-                self.details.store_held(index, new.held);
-                record.set_flag(HAS_HELD, new.held != 0);
-            }
-            if new.period_usage != old.period_usage {
-                self.periods.set_usage(index, &new.period_usage);
-                record.set_flag(HAS_PERIODS, self.periods.has_account(index));
-            }
-            let [old_term, new_term] = [&old, &new].map(|it| weigh_counters(account_index, it));
-            self.checksums.add_term(account_index, new_term.wrapping_sub(old_term));
-            checksum = checksum.wrapping_add(new_term);
+            let (record, index) =
+                (self.records[change.account_index as usize], change.account_index);
+            // With two inlined copies, the compiler removes the other counters from the common case.
+            let term = if let Some(change) = change.to_daily_debit_change()
+                && let Some(account) =
+                    record.find_daily_debit_account(&self.details, &self.periods, index as usize)
+            {
+                self.apply_counter_change(&change, Counters::from(&account))
+            } else {
+                let old = record.get_counters(&self.details, &self.periods, index as usize);
+                self.apply_counter_change(change, old)
+            };
+            checksum = checksum.wrapping_add(term);
         }
         checksum
+    }
+
+    /// Returns the term of the new counters in the checksum.
+    #[inline(always)]
+    fn apply_counter_change(&mut self, change: &CounterChange, old: Counters) -> u64 {
+        let (account_index, index) = (change.account_index, change.account_index as usize);
+        let (record, new) = (&mut self.records[index], change.apply_to_counters(&old));
+        if new.held != old.held {
+            self.details.store_held(index, new.held);
+            record.set_flag(HAS_HELD, new.held != 0);
+        }
+        if new.period_usage != old.period_usage {
+            self.periods.set_usage(index, &new.period_usage);
+            record.set_flag(HAS_PERIODS, self.periods.has_account(index));
+        }
+        let new_term = weigh_counters(account_index, &new);
+        let old_term = weigh_counters(account_index, &old);
+        self.checksums.add_term(account_index, new_term.wrapping_sub(old_term));
+        new_term
     }
 
     #[inline]

@@ -142,6 +142,26 @@ impl Record {
         }
     }
 
+    /// See [`super::FoundAccount::find_daily_debit_account`].
+    #[inline(always)]
+    pub fn find_daily_debit_account(
+        mut self,
+        details: &DetailTable,
+        periods: &PeriodTable,
+        index: usize,
+    ) -> Option<Account> {
+        const OPTIONAL_FLAGS: u32 = HAS_CEILING | HAS_HELD;
+        if self.state & FLAG_MASK & !OPTIONAL_FLAGS != HAS_PERIODS {
+            return None;
+        }
+        let (period_limits, period_usage) = periods.find_daily_debit_limits(index)?;
+        // The other flags become constants for the compiler.
+        self.state &= OPTIONAL_FLAGS;
+        let account = self.to_account(details, periods, index);
+        let limits = Limits { periods: period_limits, ..account.limits };
+        Some(Account { limits, period_usage, reference: 0, ..account })
+    }
+
     #[inline(always)]
     pub fn to_account(self, details: &DetailTable, periods: &PeriodTable, index: usize) -> Account {
         let Counters { held, period_usage } = self.get_counters(details, periods, index);
