@@ -11,7 +11,7 @@
 //! | each demand's amount and flags | a varint of `amount << 2 \| side << 1 \| is_last_of_group` |
 //! | its account | `width` little-endian bytes |
 //! | if `amount` is 0, its smallest delta and `total - smallest` | varints |
-//! | or, for a wide demand, a varint 0 and its [`WideAmounts`] | see [`write_wide_amounts`] |
+//! | or, for a wide demand, a varint 0 and its [`WideAmounts`] | postcard |
 //! | if `amount` is 0, from rules version 5 on, its number of deltas | a varint |
 //!
 //! With thousands of shards, a message has about two demands. So a group has a short header and
@@ -46,7 +46,8 @@ const TYPICAL_HEADER_BYTES: usize = 2;
 
 const WORD_BYTES: usize = 8;
 
-pub const MAX_WIDE_AMOUNTS_BYTES: usize = 1 + 8 * MAX_VARINT_BYTES;
+/// Four postcard `u128` values.
+const MAX_WIDE_AMOUNTS_BYTES: usize = 4 * 19;
 
 /// Exceeds the sum of 2^32 payments of 16 legs, and keeps an owner's sums within 128 bits.
 const WIDE_TOTAL_LIMIT: u128 = 1 << 100;
@@ -101,7 +102,7 @@ impl DemandAmounts {
 }
 
 /// The exact sum and minimum of the positive amounts that a demand asks of one limit.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct LimitDemand {
     pub total: u128,
     pub smallest: u128,
@@ -310,66 +311,12 @@ impl Demands<'_> {
         let offset = write_varint(amounts.smallest, output, offset);
         match amounts.get_wide_index() {
             None => write_varint(amounts.total - amounts.smallest, output, offset),
-            Some(index) => write_wide_amounts(&self.wide_amounts[index], output, offset),
-        }
-    }
-}
-
-/// The first byte of [`WideAmounts`].
-const SINGLE_DELTA: u8 = 0;
-const LOW_HALVES: u8 = 1;
-const BOTH_HALVES: u8 = 2;
-
-/// Writes a byte, and then varints: the two totals if they equal the smallest deltas, else all four
-/// values, or else all their halves. Returns the offset after them.
-#[inline(always)]
-pub fn write_wide_amounts([net, gross]: &WideAmounts, output: &mut [u8], offset: usize) -> usize {
-    let mut write_words = |form, words: &[u64]| {
-        output[offset] = form;
-        words.iter().fold(offset + 1, |offset, &word| write_varint(word, output, offset))
-    };
-    let values = [net.total, gross.total, net.smallest, gross.smallest];
-    if (net.total | gross.total) >> 64 != 0 {
-        write_words(BOTH_HALVES, values.map(|it| [it as u64, (it >> 64) as u64]).as_flattened())
-    } else if (net.total, gross.total) == (net.smallest, gross.smallest) {
-        write_words(SINGLE_DELTA, &[net.total as u64, gross.total as u64])
-    } else {
-        write_words(LOW_HALVES, &values.map(|value| value as u64))
-    }
-}
-
-#[inline(always)]
-fn decode_wide_amounts(input: &mut &[u8]) -> Result<WideAmounts, DecodeError> {
-    let form = *input.split_off_first().ok_or(DecodeError::Truncated)?;
-    let mut values = [0u128; 4];
-    match form {
-        SINGLE_DELTA => {
-            let (net, gross) = (decode_varint(input)?.into(), decode_varint(input)?.into());
-            values = [net, gross, net, gross];
-        }
-        LOW_HALVES => {
-            for value in &mut values {
-                *value = decode_varint(input)?.into();
+            Some(index) => {
+                let encoded = postcard::to_slice(&self.wide_amounts[index], &mut output[offset..]);
+                offset + encoded.expect("MAX_DEMAND_BYTES covers wide amounts").len()
             }
         }
-        BOTH_HALVES => {
-            for value in &mut values {
-                *value =
-                    u128::from(decode_varint(input)?) | u128::from(decode_varint(input)?) << 64;
-            }
-            if let Some(total) = values[..2].iter().find(|&&total| total >= WIDE_TOTAL_LIMIT) {
-                return Err(DecodeError::from_value(
-                    "total of a demand",
-                    total,
-                    0..WIDE_TOTAL_LIMIT,
-                ));
-            }
-        }
-        _ => return Err(DecodeError::from_value("form of wide amounts", form, 0..=BOTH_HALVES)),
     }
-    let create_demand =
-        |index: usize| LimitDemand { total: values[index], smallest: values[index + 2] };
-    Ok([create_demand(0), create_demand(1)])
 }
 
 #[inline(always)]
@@ -581,7 +528,15 @@ pub fn decode_amounts(
             smallest,
         });
     }
-    Ok(DemandAmounts::push_wide(decode_wide_amounts(input)?, wide_amounts))
+    let amounts: WideAmounts = decode_prefix(input)?;
+    if let Some(demand) = amounts.iter().find(|demand| demand.total >= WIDE_TOTAL_LIMIT) {
+        return Err(DecodeError::from_value(
+            "total of a demand",
+            demand.total,
+            0..WIDE_TOTAL_LIMIT,
+        ));
+    }
+    Ok(DemandAmounts::push_wide(amounts, wide_amounts))
 }
 
 /// Replaces `operations` with those of one source.

@@ -14,16 +14,13 @@
 //! | the smallest delta and `total - smallest`, or 0 and [`WideAmounts`] | as in a demand |
 //! | from rules version 5 on, the number of deltas | a varint |
 
-use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::varint::{decode_varint, push_varint};
+use mergeledger_protocol::{DecodeError, encode_into};
 use mergeledger_types::{AccountId, AssetId};
 
 use crate::combiner::CombinedDemands;
 use crate::delta::{DemandKind, Side};
-use crate::demand::{
-    MAX_WIDE_AMOUNTS_BYTES, ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts,
-    decode_count, write_wide_amounts,
-};
+use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts, decode_count};
 use crate::grants::LimitedDemands;
 use crate::inbox::{Inbox, Message};
 use crate::message::{Messages, MessagesBuilder};
@@ -117,9 +114,7 @@ fn push_amounts(amounts @ [net, gross]: WideAmounts, output: &mut Vec<u8>) {
         push_varint((gross.total - gross.smallest) as u64, output);
     } else {
         push_varint(0, output);
-        let mut bytes = [0; MAX_WIDE_AMOUNTS_BYTES];
-        let length = write_wide_amounts(&amounts, &mut bytes, 0);
-        output.extend_from_slice(&bytes[..length]);
+        encode_into(&amounts, output);
     }
 }
 
