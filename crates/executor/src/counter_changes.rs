@@ -87,7 +87,7 @@ impl CounterChange {
     /// Returns the same change, if it concerns only `held`, the day and that day's debits. The other
     /// differences are then constants for the compiler.
     #[inline(always)]
-    pub fn to_daily_debit_change(&self) -> Option<Self> {
+    pub fn find_daily_debit_change(&self) -> Option<Self> {
         let [held, day, amount, _, _, _, count, ..] = self.differences;
         let differences = [held, day, amount, 0, 0, 0, count, 0, 0, 0];
         let pairs = differences.iter().zip(&self.differences);

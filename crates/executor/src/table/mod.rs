@@ -248,7 +248,7 @@ impl AccountTable {
             let (record, index) =
                 (self.records[change.account_index as usize], change.account_index);
             // With two inlined copies, the compiler removes the other counters from the common case.
-            let term = if let Some(change) = change.to_daily_debit_change()
+            let term = if let Some(change) = change.find_daily_debit_change()
                 && let Some(account) =
                     record.find_daily_debit_account(&self.details, &self.periods, index as usize)
             {
