@@ -30,6 +30,9 @@ struct Arguments {
     /// A recent ID is among this many newest operations of its shard.
     #[arg(long, default_value_t = 10_000)]
     recent_operation_count: u64,
+    /// Without copies of recent files, lookups read through the page cache.
+    #[arg(long, default_value_t = 512)]
+    recent_file_mib: usize,
 }
 
 fn create_operation(index: u64) -> (Operation, Option<Leg>) {
@@ -74,7 +77,9 @@ fn get_cpu_time() -> Duration {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
-    let store = Store::new(Arc::new(FileDisk::open(directory.path())?), HistoryOptions::default());
+    let recent_file_bytes = arguments.recent_file_mib << 20;
+    let options = HistoryOptions { recent_file_bytes, ..HistoryOptions::default() };
+    let store = Store::new(Arc::new(FileDisk::open(directory.path())?), options);
     let shards = (0..arguments.shard_count).map(|shard| Ok(store.open_shard(ShardId(shard))?.0));
     let shards: Vec<ShardStore> = shards.collect::<Result<_>>()?;
     let block_count = arguments.operation_count / arguments.block_operation_count;

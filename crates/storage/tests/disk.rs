@@ -25,6 +25,21 @@ fn atomic_files_round_trip_on_both_disks() {
     check_atomic_files(&MemoryDisk::new(1));
 }
 
+#[test]
+fn shared_reader_follows_renames_and_removals() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    let get_length = |name| disk.open_shared_reader(name).and_then(|it| it.get_length()).ok();
+    for (name, length) in [("first", 1), ("second", 2)] {
+        std::fs::write(directory.path().join(name), vec![0; length]).unwrap();
+    }
+    assert_eq!(["first", "second"].map(get_length), [Some(1), Some(2)]);
+    disk.rename_file("first", "second").unwrap();
+    assert_eq!(["first", "second"].map(get_length), [None, Some(1)]);
+    disk.remove_file("second").unwrap();
+    assert_eq!(get_length("second"), None);
+}
+
 /// tmpfs has no device, and depending on the kernel it rejects or ignores the flag for direct I/O.
 #[test]
 #[cfg(target_os = "linux")]

@@ -45,7 +45,11 @@ fn find_conflicts(
     block: BlockNumber,
 ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
     let lookup_ids = Vec::from_iter(ids.iter().map(|id| id.to_lookup_id()));
-    let mut hits = store.find_local_operations(&lookup_ids, BlockNumber(1)..=block)?.stored;
+    // One search of both ranges could end at the hit in `block`.
+    let mut hits = Vec::new();
+    for blocks in [BlockNumber(1)..=block.saturating_sub(1), block..=block] {
+        hits.extend(store.find_local_operations(&lookup_ids, blocks)?.stored);
+    }
     let is_sampled = |hit: &(u32, StoredOperation)| hit.1.operation.id == ids[hit.0 as usize];
     let sampled = hits.iter().filter(|hit| is_sampled(hit) && hit.1.outcome.get_block() == block);
     let commits = BTreeMap::from_iter(sampled.map(|hit| (hit.0, find_parent_and_count(&hit.1))));

@@ -11,6 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{io, sync::Arc};
 
+use super::descriptor_cache::DescriptorCache;
 use super::direct_file::DirectFile;
 use super::direct_reader::DirectReader;
 use super::{Disk, FileReader, FileWriter, WriteMode};
@@ -20,6 +21,7 @@ pub struct FileDisk {
     path: PathBuf,
     /// Holds the exclusive lock until it is closed.
     directory: File,
+    descriptors: DescriptorCache,
 }
 
 impl FileDisk {
@@ -40,7 +42,7 @@ impl FileDisk {
         if mode & 0o007 != 0 {
             directory.set_permissions(Permissions::from_mode(mode & !0o077))?;
         }
-        Ok(Self { path, directory })
+        Ok(Self { path, directory, descriptors: DescriptorCache::from_open_file_limit() })
     }
 }
 
@@ -71,6 +73,10 @@ impl Disk for FileDisk {
         Ok(Arc::new(File::open(self.path.join(name))?))
     }
 
+    fn open_shared_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        self.descriptors.get_or_open(name, || self.open_reader(name))
+    }
+
     fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
         let file = File::open(self.path.join(name))?;
         Ok(Arc::new(DirectReader(DirectFile::new(file)?)))
@@ -87,14 +93,20 @@ impl Disk for FileDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.path.join(name)) {
+        let result = fs::remove_file(self.path.join(name));
+        self.descriptors.close_descriptor(name);
+        match result {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.path.join(old_name), self.path.join(new_name))
+        let result = fs::rename(self.path.join(old_name), self.path.join(new_name));
+        for name in [old_name, new_name] {
+            self.descriptors.close_descriptor(name);
+        }
+        result
     }
 
     fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
@@ -118,6 +130,12 @@ impl FileReader for File {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(length)
     }
 
     #[cfg(target_os = "linux")]

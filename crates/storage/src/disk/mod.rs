@@ -1,6 +1,7 @@
 //! The disk interface: one flat directory of files that are written in whole pages.
 
 mod buffer;
+mod descriptor_cache;
 mod direct_file;
 mod direct_reader;
 mod file;
@@ -43,6 +44,11 @@ pub trait Disk: Send + Sync {
     fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
         self.open_reader(name)
     }
+    /// Like `open_reader`, but may reuse an earlier call's descriptor. So it does not notice when
+    /// another process has removed or replaced the file.
+    fn open_shared_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        self.open_reader(name)
+    }
     /// Returns `range` of the file if this process has a copy of it in memory. Makes no system call.
     fn find_cached_bytes(&self, _name: &str, _range: Range<u64>) -> Option<Bytes> {
         None
@@ -75,6 +81,10 @@ pub trait FileReader: Send + Sync {
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
+    /// Like `read_at`, but returns false instead of waiting for the device, and after any error.
+    fn try_read_at(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
     /// Starts to read `range` into a cache, and does not wait.
     fn prefetch_range(&self, _range: Range<u64>) {}
 }

@@ -9,6 +9,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Disk, FileReader, FileWriter, WriteMode};
 use crate::{StorageError, atomic_file::TEMPORARY_SUFFIX};
@@ -24,11 +25,21 @@ pub(crate) struct RecentFileCache {
     files: Arc<Mutex<RecentFiles>>,
 }
 
+/// Names have long common prefixes, so comparing them would take most of a search.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct NameHash(u128);
+
+impl NameHash {
+    fn new(name: &str) -> Self {
+        Self(xxh3_128(name.as_bytes()))
+    }
+}
+
 #[derive(Default)]
 struct RecentFiles {
-    contents: BTreeMap<String, Arc<FileContent>>,
+    contents: BTreeMap<NameHash, Arc<FileContent>>,
     /// The file of each write in `contents`, oldest first.
-    names: VecDeque<String>,
+    names: VecDeque<NameHash>,
     used_bytes: usize,
     capacity_bytes: usize,
 }
@@ -44,7 +55,7 @@ struct CachedReader {
 
 struct CopyingWriter {
     writer: Box<dyn FileWriter>,
-    name: String,
+    name: NameHash,
     /// `None` once the writes cannot be kept.
     content: Option<FileContent>,
     is_synced: bool,
@@ -57,6 +68,21 @@ impl RecentFileCache {
         let files = RecentFiles { capacity_bytes, ..RecentFiles::default() };
         Self { disk, is_selected, files: Arc::new(Mutex::new(files)) }
     }
+
+    fn find_content(&self, name: &str) -> Option<Arc<FileContent>> {
+        let name = NameHash::new(name);
+        self.files.lock().contents.get(&name).cloned()
+    }
+}
+
+fn wrap_reader(
+    content: Option<Arc<FileContent>>,
+    file: Arc<dyn FileReader>,
+) -> Arc<dyn FileReader> {
+    match content {
+        Some(content) => Arc::new(CachedReader { content, file }),
+        None => file,
+    }
 }
 
 impl Disk for RecentFileCache {
@@ -64,13 +90,13 @@ impl Disk for RecentFileCache {
         // A temporary file that takes several writers is the output of a large merge.
         let is_merge = mode == WriteMode::Overwrite && name.ends_with(TEMPORARY_SUFFIX);
         if mode == WriteMode::Create || is_merge {
-            self.files.lock().remove_content(name);
+            self.files.lock().remove_content(NameHash::new(name));
         }
         let writer = self.disk.open_writer(name, mode)?;
         let is_kept = !is_merge && (self.is_selected)(name);
         Ok(Box::new(CopyingWriter {
             writer,
-            name: name.to_owned(),
+            name: NameHash::new(name),
             content: is_kept.then(FileContent::default),
             is_synced: false,
             max_copy_bytes: self.files.lock().capacity_bytes / MAX_WRITE_SHARE,
@@ -79,12 +105,11 @@ impl Disk for RecentFileCache {
     }
 
     fn open_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
-        let content = self.files.lock().contents.get(name).cloned();
-        let file = self.disk.open_reader(name)?;
-        Ok(match content {
-            Some(content) => Arc::new(CachedReader { content, file }),
-            None => file,
-        })
+        Ok(wrap_reader(self.find_content(name), self.disk.open_reader(name)?))
+    }
+
+    fn open_shared_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
+        Ok(wrap_reader(self.find_content(name), self.disk.open_shared_reader(name)?))
     }
 
     fn open_uncached_reader(&self, name: &str) -> io::Result<Arc<dyn FileReader>> {
@@ -92,7 +117,7 @@ impl Disk for RecentFileCache {
     }
 
     fn find_cached_bytes(&self, name: &str, range: Range<u64>) -> Option<Bytes> {
-        let content = self.files.lock().contents.get(name).cloned()?;
+        let content = self.find_content(name)?;
         let slices = content.find_slices(range.start as usize..range.end as usize)?;
         slices.reduce(|head, tail| [head, tail].concat().into())
     }
@@ -102,18 +127,18 @@ impl Disk for RecentFileCache {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.files.lock().remove_content(name);
+        self.files.lock().remove_content(NameHash::new(name));
         self.disk.remove_file(name)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.files.lock().remove_content(new_name);
+        let [old_hash, new_hash] = [old_name, new_name].map(NameHash::new);
+        self.files.lock().remove_content(new_hash);
         self.disk.rename_file(old_name, new_name)?;
         let files = &mut *self.files.lock();
-        if let Some(content) = files.contents.remove(old_name) {
-            files.contents.insert(new_name.to_owned(), content);
-            let names = files.names.iter_mut().filter(|name| *name == old_name);
-            names.for_each(|name| new_name.clone_into(name));
+        if let Some(content) = files.contents.remove(&old_hash) {
+            files.contents.insert(new_hash, content);
+            files.names.iter_mut().filter(|name| **name == old_hash).for_each(|it| *it = new_hash);
         }
         Ok(())
     }
@@ -136,14 +161,14 @@ impl Disk for RecentFileCache {
 }
 
 impl RecentFiles {
-    fn append_content(&mut self, name: &str, appended: FileContent) {
+    fn append_content(&mut self, name: NameHash, appended: FileContent) {
         let start = appended.get_range().start;
-        if self.contents.get(name).is_some_and(|content| content.get_range().end != start) {
+        if self.contents.get(&name).is_some_and(|content| content.get_range().end != start) {
             self.remove_content(name);
         }
         self.used_bytes += appended.get_range().len();
-        self.names.extend(appended.0.iter().map(|_| name.to_owned()));
-        Arc::make_mut(self.contents.entry(name.to_owned()).or_default()).0.extend(appended.0);
+        self.names.extend(appended.0.iter().map(|_| name));
+        Arc::make_mut(self.contents.entry(name).or_default()).0.extend(appended.0);
         while self.used_bytes > self.capacity_bytes {
             self.remove_oldest_write();
         }
@@ -158,16 +183,16 @@ impl RecentFiles {
         }
     }
 
-    fn remove_content(&mut self, name: &str) {
-        if let Some(content) = self.contents.remove(name) {
-            self.names.retain(|other| other != name);
+    fn remove_content(&mut self, name: NameHash) {
+        if let Some(content) = self.contents.remove(&name) {
+            self.names.retain(|&other| other != name);
             self.used_bytes -= content.get_range().len();
         }
     }
 
     /// Called before the bytes from `offset` on change.
-    fn invalidate_content(&mut self, name: &str, offset: usize) {
-        if self.contents.get(name).is_some_and(|content| offset < content.get_range().end) {
+    fn invalidate_content(&mut self, name: NameHash, offset: usize) {
+        if self.contents.get(&name).is_some_and(|content| offset < content.get_range().end) {
             self.remove_content(name);
         }
     }
@@ -185,6 +210,13 @@ impl FileContent {
         (self.get_range().start <= start && end <= self.get_range().end).then_some(slices)
     }
 
+    /// Fills `buffer`, if it has all those bytes.
+    fn copy_bytes(&self, offset: u64, mut buffer: &mut [u8]) -> bool {
+        let start = offset as usize;
+        let slices = self.find_slices(start..start.saturating_add(buffer.len()));
+        slices.map(|slices| slices.for_each(|slice| buffer.put_slice(&slice))).is_some()
+    }
+
     fn get_range(&self) -> Range<usize> {
         let end = self.0.last().map_or(0, |(offset, bytes)| offset + bytes.len());
         self.0.first().map_or(0, |(offset, _)| *offset)..end
@@ -192,14 +224,16 @@ impl FileContent {
 }
 
 impl FileReader for CachedReader {
-    fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        let start = offset as usize;
-        let Some(slices) = self.content.find_slices(start..start.saturating_add(buffer.len()))
-        else {
-            return self.file.read_at(offset, buffer);
-        };
-        slices.for_each(|slice| buffer.put_slice(&slice));
-        Ok(())
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.content.copy_bytes(offset, buffer) {
+            Ok(())
+        } else {
+            self.file.read_at(offset, buffer)
+        }
+    }
+
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.content.copy_bytes(offset, buffer) || self.file.try_read_at(offset, buffer)
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -217,7 +251,7 @@ impl FileWriter for CopyingWriter {
     fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()> {
         let content = self.content.take();
         self.is_synced = false;
-        self.files.lock().invalidate_content(&self.name, offset as usize);
+        self.files.lock().invalidate_content(self.name, offset as usize);
         self.writer.write_pages(offset, pages)?;
         let offset = offset as usize;
         self.content = content.filter(|content| {
@@ -233,7 +267,7 @@ impl FileWriter for CopyingWriter {
     }
 
     fn truncate_file(&mut self, length: u64) -> io::Result<()> {
-        self.files.lock().invalidate_content(&self.name, length as usize);
+        self.files.lock().invalidate_content(self.name, length as usize);
         self.content.take_if(|content| (length as usize) < content.get_range().end);
         self.writer.truncate_file(length)
     }
@@ -250,7 +284,7 @@ impl Drop for CopyingWriter {
         if let Some(content) =
             self.content.take().filter(|content| self.is_synced && !content.0.is_empty())
         {
-            self.files.lock().append_content(&self.name, content);
+            self.files.lock().append_content(self.name, content);
         }
     }
 }

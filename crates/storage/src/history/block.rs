@@ -222,14 +222,22 @@ impl MemoryBlock {
     }
 }
 
-/// Returns how many of the ascending `blocks` are at most `last_block`. Each step of a binary search
-/// misses the cache, so it searches only the indices that empty blocks leave uncertain.
 pub(super) fn count_blocks_through(blocks: &[Arc<MemoryBlock>], last_block: BlockNumber) -> usize {
-    let (Some(oldest), Some(newest)) = (blocks.first(), blocks.last()) else { return 0 };
-    let clamp_count = |count: u64| count.min(blocks.len() as u64) as usize;
-    let start = blocks.len() - clamp_count(newest.get_block().0.saturating_sub(last_block.0));
-    let end = clamp_count(last_block.0.saturating_add(1).saturating_sub(oldest.get_block().0));
-    start + blocks[start..end].partition_point(|block| block.get_block() <= last_block)
+    count_items_through(blocks, last_block, |block| block.get_block())
+}
+
+/// Returns how many of `items`, whose blocks ascend, are at most `last_block`. Each step of a binary
+/// search misses the cache, so it searches only the indices that empty blocks leave uncertain.
+pub(super) fn count_items_through<T>(
+    items: &[T],
+    last_block: BlockNumber,
+    get_block: impl Fn(&T) -> BlockNumber,
+) -> usize {
+    let (Some(oldest), Some(newest)) = (items.first(), items.last()) else { return 0 };
+    let clamp_count = |count: u64| count.min(items.len() as u64) as usize;
+    let start = items.len() - clamp_count(get_block(newest).0.saturating_sub(last_block.0));
+    let end = clamp_count(last_block.0.saturating_add(1).saturating_sub(get_block(oldest).0));
+    start + items[start..end.max(start)].partition_point(|item| get_block(item) <= last_block)
 }
 
 #[cfg(test)]

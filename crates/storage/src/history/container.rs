@@ -98,12 +98,19 @@ fn compute_directory_checksum(base_name: &str, bytes: &[u8]) -> u64 {
     xxh3_64_with_seed(bytes, xxh3_64(base_name.as_bytes()))
 }
 
-/// Reads one file for the duration of one call. The file is opened at the first read, so no
-/// descriptor outlives a call, and a call that the cache answers opens none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OpenMode {
+    Default,
+    Shared,
+    Uncached,
+}
+
+/// Reads one file for the duration of one call. The file is opened at the first read, so a call that
+/// the cache answers opens none.
 pub(super) struct ContainerReader<'a> {
     files: &'a ShardFiles,
     kind: FileKind,
-    is_uncached: bool,
+    mode: OpenMode,
     /// Overrides the end in the file's name.
     end: Option<FileEnd>,
     file: OnceCell<(FileName, Arc<dyn FileReader>)>,
@@ -111,11 +118,16 @@ pub(super) struct ContainerReader<'a> {
 
 impl<'a> ContainerReader<'a> {
     pub fn new(files: &'a ShardFiles, kind: FileKind) -> Self {
-        Self { files, kind, is_uncached: false, end: None, file: OnceCell::new() }
+        Self { files, kind, mode: OpenMode::Default, end: None, file: OnceCell::new() }
     }
 
     pub fn without_cache(self) -> Self {
-        Self { is_uncached: true, ..self }
+        Self { mode: OpenMode::Uncached, ..self }
+    }
+
+    /// For frequent small reads. See [`Disk::open_shared_reader`].
+    pub fn with_shared_descriptor(self) -> Self {
+        Self { mode: OpenMode::Shared, ..self }
     }
 
     /// Reads a segment as it was when it ended at `end`, even if it has grown since.
@@ -217,10 +229,10 @@ impl<'a> ContainerReader<'a> {
     /// Returns the verified sections at the end of `extents` that the copy of a recent file has, last
     /// first. They need no descriptor and no buffer.
     fn find_cached_suffix(&self, extents: &[Extent]) -> Vec<Bytes> {
-        if self.is_uncached || extents.is_empty() {
+        if self.mode == OpenMode::Uncached || extents.is_empty() {
             return Vec::new();
         }
-        let name = self.format_name();
+        let (_, name) = self.files.get_formatted_name(self.kind);
         let find_section = |&extent| self.files.find_cached_section(&name, extent);
         extents.iter().rev().map_while(find_section).collect()
     }
@@ -235,20 +247,26 @@ impl<'a> ContainerReader<'a> {
         const MAX_GAP_BYTES: u64 = 16 << 10;
         /// No read has sections that start in two ranges of this size.
         const READ_RANGE_BYTES: u64 = 8 << 20;
-        let groups = extents.chunk_by(|left, right| {
+        let mut groups = extents.chunk_by(|left, right| {
             right.offset <= left.get_end() + MAX_GAP_BYTES
                 && left.offset / READ_RANGE_BYTES == right.offset / READ_RANGE_BYTES
         });
-        // The device then serves the reads in parallel.
-        for group in groups.clone().skip(1) {
-            self.open_file()?.prefetch_range(group[0].offset..group[group.len() - 1].get_end());
-        }
-        let mut indices = 0..;
-        for group in groups {
-            let offset = group[0].offset;
-            let span = self.read_span(offset, group[group.len() - 1].get_end() - offset)?;
+        let get_range = |group: &[Extent]| group[0].offset..group[group.len() - 1].get_end();
+        let (mut indices, mut buffer, mut is_prefetched) = (0.., Vec::new(), false);
+        while let Some(group) = groups.next() {
+            let (file, range) = (self.open_file()?, get_range(group));
+            let span = self.reserve_span(range.end - range.start, &mut buffer)?;
+            let may_prefetch = !is_prefetched && range.end < extents[extents.len() - 1].get_end();
+            if !(may_prefetch && file.try_read_at(range.start, span)) {
+                // From the first read that waits, the device serves all others in parallel.
+                if may_prefetch {
+                    groups.clone().for_each(|group| file.prefetch_range(get_range(group)));
+                    is_prefetched = true;
+                }
+                file.read_at(range.start, span).map_err(|error| self.classify_error(error))?;
+            }
             for (&extent, index) in group.iter().zip(&mut indices) {
-                visit(index, self.verify_section(extent, &span, offset)?)?;
+                visit(index, self.verify_section(extent, span, range.start)?)?;
             }
         }
         Ok(())
@@ -256,16 +274,27 @@ impl<'a> ContainerReader<'a> {
 
     /// The caller must verify the bytes.
     pub fn read_span(&self, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = Vec::new();
+        let span = self.reserve_span(length, &mut bytes)?;
+        self.open_file()?.read_at(offset, span).map_err(|error| self.classify_error(error))?;
+        Ok(bytes)
+    }
+
+    /// Returns the first `length` bytes of `buffer`, which it replaces if it is shorter.
+    fn reserve_span<'b>(
+        &self,
+        length: u64,
+        buffer: &'b mut Vec<u8>,
+    ) -> Result<&'b mut [u8], StorageError> {
         /// A shorter read skips the system call for the file's length, and fails at its end.
         const MAX_UNCHECKED_BYTES: u64 = 4 << 20;
         if length > MAX_UNCHECKED_BYTES && length > self.get_stored_bytes()? {
             return Err(self.create_corruption_error(format!("length {length} exceeds the file")));
         }
-        let mut bytes = vec![0; length as usize];
-        self.open_file()?
-            .read_at(offset, &mut bytes)
-            .map_err(|error| self.classify_error(error))?;
-        Ok(bytes)
+        if buffer.len() < length as usize {
+            *buffer = vec![0; length as usize];
+        }
+        Ok(&mut buffer[..length as usize])
     }
 
     pub fn create_corruption_error(&self, reason: impl std::fmt::Display) -> StorageError {
@@ -291,13 +320,19 @@ impl<'a> ContainerReader<'a> {
         if let Some(file) = self.file.get() {
             return Ok(file);
         }
-        let open = if self.is_uncached { Disk::open_uncached_reader } else { Disk::open_reader };
-        let open_name = |name: FileName| Ok((name, open(&*self.files.disk, &name.format())?));
-        let result = open_name(self.files.get_name(self.kind)).or_else(|error: io::Error| {
-            match error.kind() {
-                io::ErrorKind::NotFound => self.files.open_renamed_file(self.kind, open_name),
-                _ => Err(error),
+        let open = match self.mode {
+            OpenMode::Uncached => Disk::open_uncached_reader,
+            // An operator may have replaced a corrupt file.
+            OpenMode::Shared if !self.files.is_corrupt(self.kind) => Disk::open_shared_reader,
+            _ => Disk::open_reader,
+        };
+        let open_name = |name, text: &str| Ok((name, open(&*self.files.disk, text)?));
+        let (name, text) = self.files.get_formatted_name(self.kind);
+        let result = open_name(name, &text).or_else(|error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => {
+                self.files.open_renamed_file(self.kind, |name| open_name(name, &name.format()))
             }
+            _ => Err(error),
         });
         let file = result.map_err(|error| self.classify_error(error))?;
         Ok(self.file.get_or_init(|| file))

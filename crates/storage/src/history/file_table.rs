@@ -3,7 +3,7 @@
 //! A replacement has another name than its predecessor, which is removed once the replacement is
 //! durable. After a crash in between, the higher generation counts.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -15,8 +15,8 @@ use crate::StorageError;
 /// lock, rename files.
 #[derive(Default)]
 pub(super) struct FileTable {
-    /// Never held during I/O.
-    names: RwLock<BTreeMap<FileKind, FileName>>,
+    /// Each with its text. Never held during I/O.
+    names: RwLock<BTreeMap<FileKind, (FileName, Arc<str>)>>,
     /// Held while `names` can have a name that the directory lacks. Locked before `names`.
     pub rename_lock: Mutex<()>,
 }
@@ -28,19 +28,23 @@ impl FileTable {
         names.sort_by_key(|name| (name.kind, name.get_generation()));
         let select_name = |names: &[FileName]| match names {
             [.., other, last] if other.get_generation() == last.get_generation() => None,
-            _ => names.last().map(|&name| (name.kind, name)),
+            _ => names.last().map(|&name| (name.kind, (name, name.format().into()))),
         };
         let groups = names.chunk_by(|left, right| left.kind == right.kind);
         *self.names.write() = groups.filter_map(select_name).collect();
     }
 
     pub fn find_name(&self, kind: FileKind) -> Option<FileName> {
-        self.names.read().get(&kind).copied()
+        self.names.read().get(&kind).map(|entry| entry.0)
+    }
+
+    pub fn find_formatted_name(&self, kind: FileKind) -> Option<(FileName, Arc<str>)> {
+        self.names.read().get(&kind).cloned()
     }
 
     /// Sorted by kind, and then by block range.
     pub fn list_names(&self) -> Vec<FileName> {
-        self.names.read().values().copied().collect()
+        self.names.read().values().map(|entry| entry.0).collect()
     }
 }
 
@@ -73,10 +77,11 @@ impl ShardFiles {
         let version = Some(FileVersion { generation, end });
         let name = FileName { shard: self.shard, kind, version };
         let _rename_guard = self.table.rename_lock.lock();
-        self.disk.rename_file(source_name, &name.format())?;
+        let text = name.format();
+        self.disk.rename_file(source_name, &text)?;
         let mut names = self.table.names.write();
         source.and_then(|source| names.remove(&source.kind));
-        names.insert(kind, name);
+        names.insert(kind, (name, text.into()));
         Ok(PendingRename { replaced_name })
     }
 

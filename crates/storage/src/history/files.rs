@@ -134,6 +134,14 @@ impl ShardFiles {
         self.table.find_name(kind).unwrap_or(FileName { shard: self.shard, kind, version: None })
     }
 
+    /// Like [`Self::get_name`], and also returns the name's text.
+    pub fn get_formatted_name(&self, kind: FileKind) -> (FileName, Arc<str>) {
+        self.table.find_formatted_name(kind).unwrap_or_else(|| {
+            let name = FileName { shard: self.shard, kind, version: None };
+            (name, name.format().into())
+        })
+    }
+
     pub fn format_name(&self, kind: FileKind) -> String {
         self.get_name(kind).format()
     }

@@ -42,9 +42,9 @@ impl IdHash {
     /// Returns two more indices, which are independent of [`Self::select_bucket`].
     #[inline]
     pub fn select_secondary_buckets(self, bucket_count: usize) -> [usize; 2] {
-        [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9].map(|multiplier| {
-            scale_to_bucket((self.mix_bits(multiplier) >> 32) as u32, bucket_count)
-        })
+        let select_bucket =
+            |multiplier| scale_to_bucket((self.mix_bits(multiplier) >> 32) as u32, bucket_count);
+        [select_bucket(0x9e37_79b9_7f4a_7c15), select_bucket(0xbf58_476d_1ce4_e5b9)]
     }
 
     /// Returns bits of which the upper 48 are nearly independent for each odd `multiplier`.

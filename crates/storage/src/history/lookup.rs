@@ -3,6 +3,8 @@
 //! Ranges, filters and the index first yield *candidates*, and then each candidate's page is
 //! searched. No stored ID is missed, because it is either in its block's dense range and filter, or
 //! among its block's outliers, which are in memory or in a run. An unreadable section is an error.
+//!
+//! An ID is stored only once, so its search may end at its first hit. A family's never does.
 
 use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
 
@@ -14,13 +16,15 @@ use super::block::{BlockHeader, MemoryBlock, count_blocks_through};
 use super::candidates::{Candidate, CandidateList, group_by_block};
 use super::container::Extent;
 use super::files::{BlockRange, ShardFiles};
+use super::index::Run;
 use super::key::{KeyRange, get_id_key};
 use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat};
-use super::part::{Part, StoredBlock};
+use super::part::{Part, StoredBlock, find_stored_block};
 use super::query::{Query, QueryList};
 use super::screening::Screening;
 use super::segment::SegmentReader;
 use super::state::View;
+use super::window_index::QueryOrigin;
 use crate::StorageError;
 
 /// With fewer queries, reading their pages costs less than reading the block's filter first.
@@ -62,29 +66,24 @@ pub(super) fn find_operations(
     blocks: RangeInclusive<BlockNumber>,
 ) -> Result<(Vec<(u32, StoredOperation)>, ArchiveSearch), StorageError> {
     let mut archive_search = ArchiveSearch::new(&view.catalog, &blocks)?;
-    let mut search = CandidateSearch::new(files, view, blocks);
-    for mut list in QueryList::split_ids(ids, search.compute_key_range(ids.len())) {
-        if search.search_memory_blocks(&list) {
-            archive_search.add_dense_queries(files, &view.catalog, &mut list)?;
-            search.search_segments(&mut list)?;
-            search.search_index(list)?;
-        }
+    let (mut search, mut resolver) =
+        (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids));
+    let mut lists = search.search_memory_blocks(&mut resolver);
+    // A run without its filters costs a read for each ID, which a hit in a later run saves.
+    let runs = view.runs.as_slice();
+    let unfiltered_count = runs.iter().take_while(|run| !run.has_memory_for_filters()).count();
+    let (unfiltered_runs, filtered_runs) = runs.split_at(unfiltered_count);
+    for list in &mut lists {
+        archive_search.add_dense_queries(files, &view.catalog, list)?;
+        search.search_segments(list)?;
+        search.search_index(filtered_runs, list)?;
     }
-    let mut resolver = CandidateResolver::new(ids);
-    let (memory_blocks, candidates) = (search.memory_blocks, search.into_candidates());
-    let is_archived = |candidate: &Candidate| candidate.block <= view.catalog.get_last_block();
-    let (archived, mut remainder) = candidates.split_at(candidates.partition_point(is_archived));
-    archive_search.add_index_candidates(files, &view.catalog, archived)?;
-    while let Some(first) = remainder.first()
-        && let Some(segment) = view.segments.get_segments_from(first.block).first()
-    {
-        let reader = segment.open_reader(files)?;
-        let part = &reader.select_parts(BlockRange { first: first.block, last: first.block })[0];
-        let count = remainder.partition_point(|candidate| candidate.block <= part.blocks.last);
-        resolver.resolve_in_part(&reader, part, &remainder[..count])?;
-        remainder = &remainder[count..];
+    search.resolve_candidates(&mut resolver, &mut archive_search)?;
+    if !unfiltered_runs.is_empty() {
+        resolver.remove_found_queries(&mut lists);
+        lists.iter().try_for_each(|list| search.search_index(unfiltered_runs, list))?;
+        search.resolve_candidates(&mut resolver, &mut archive_search)?;
     }
-    resolver.resolve_in_memory(memory_blocks, remainder);
     Ok((resolver.into_hits(), archive_search))
 }
 
@@ -102,16 +101,15 @@ pub(super) fn find_unreadable_positions(
             .map(|(it, _)| it)
             .collect()
     };
-    let mut search = CandidateSearch::new(files, view, blocks);
-    for mut list in QueryList::split_ids(ids, search.compute_key_range(ids.len())) {
-        if search.search_memory_blocks(&list)
-            && search.search_segments(&mut list).and_then(|()| search.search_index(list)).is_err()
-        {
+    let (mut search, mut resolver) =
+        (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids));
+    for mut list in search.search_memory_blocks(&mut resolver) {
+        let result = search.search_segments(&mut list);
+        if result.and_then(|()| search.search_index(&view.runs, &list)).is_err() {
             return list_positions(search.last_read_range);
         }
     }
-    let (mut resolver, mut positions) = (CandidateResolver::new(ids), Vec::new());
-    let candidates = search.into_candidates();
+    let (candidates, mut positions) = (search.take_candidates(), Vec::new());
     for group in group_by_block(&candidates) {
         let block = group[0].block;
         let segment = view.segments.get_segments_from(block).first();
@@ -119,13 +117,13 @@ pub(super) fn find_unreadable_positions(
         let source = segment.open_reader(files).ok().and_then(|reader| {
             let part = *reader.select_parts(BlockRange { first: block, last: block }).first()?;
             let directory = reader.load_directory(&part).ok()?;
-            let header = &directory.iter().find(|it| it.header.block == block)?.header;
-            Some((header.dense_range, reader, part))
+            let header = &find_stored_block(&directory, block)?.header;
+            Some((header.dense_range, reader))
         });
         let dense_range = source.as_ref().map_or(segment.dense_range, |source| source.0);
         for &candidate in group {
-            if source.as_ref().is_none_or(|(_, reader, part)| {
-                resolver.resolve_in_part(reader, part, &[candidate]).is_err()
+            if source.as_ref().is_none_or(|(_, reader)| {
+                resolver.resolve_in_segment(reader, &[candidate]).is_err()
             }) {
                 match candidate.position {
                     Some(position) => positions.push(position),
@@ -145,15 +143,12 @@ pub(super) fn find_operations_in_memory(
     ids: &[PaymentId],
     blocks: RangeInclusive<BlockNumber>,
 ) -> MemoryLookup {
-    let mut screening = Screening::new(files, blocks.clone(), CandidateResolver::new(ids));
-    let mut search = CandidateSearch::new(files, view, blocks);
-    for list in QueryList::split_ids(ids, search.compute_key_range(ids.len())) {
-        if search.search_memory_blocks(&list) {
-            screening.screen_flushed_blocks(view, list);
-        }
-    }
-    let (mut resolver, mut positions) = screening.into_results(ids);
-    resolver.resolve_in_memory(search.memory_blocks, &search.into_candidates());
+    let mut resolver = CandidateResolver::new(ids);
+    let lists =
+        CandidateSearch::new(files, view, blocks.clone()).search_memory_blocks(&mut resolver);
+    let mut screening = Screening::new(files, blocks, resolver);
+    lists.into_iter().for_each(|list| screening.screen_flushed_blocks(view, list));
+    let (resolver, mut positions) = screening.into_results(ids);
     positions.sort_unstable();
     positions.dedup();
     MemoryLookup::new(ids, resolver.into_hits(), positions)
@@ -171,7 +166,7 @@ pub(super) fn find_block_time(
         let parts = reader.select_parts(BlockRange { first: block, last: block });
         let Some(part) = parts.first() else { return Ok(None) };
         let directory = reader.load_directory(part)?;
-        return Ok(directory.iter().find_map(|entry| get_time(&entry.header)));
+        return Ok(find_stored_block(&directory, block).map(|it| it.header.timestamp_micros));
     }
     let memory_block = view.get_memory_blocks_through(block).last();
     Ok(memory_block.and_then(|memory_block| get_time(&memory_block.encoded.header)))
@@ -211,21 +206,56 @@ impl<'a> CandidateSearch<'a> {
         range
     }
 
-    fn into_candidates(self) -> Vec<Candidate> {
-        let mut candidates = self.candidates.into_sorted_candidates();
+    fn take_candidates(&mut self) -> Vec<Candidate> {
+        let mut candidates = std::mem::take(&mut self.candidates).into_sorted_candidates();
         candidates.retain(|candidate| self.blocks.contains(&candidate.block));
         candidates
     }
 
-    /// Returns whether flushed blocks remain to be searched for `list`.
-    fn search_memory_blocks(&mut self, list: &QueryList) -> bool {
-        if list.get_queries().is_empty() {
-            return false;
+    /// Reads the pages of the candidates in segments, and leaves the others to `archive_search`.
+    fn resolve_candidates(
+        &mut self,
+        resolver: &mut CandidateResolver,
+        archive_search: &mut ArchiveSearch,
+    ) -> Result<(), StorageError> {
+        let (candidates, View { catalog, segments, .. }) = (self.take_candidates(), self.view);
+        let mut remainder = &candidates[..];
+        let archived = split_candidates(&mut remainder, catalog.get_last_block());
+        archive_search.add_index_candidates(self.files, catalog, archived)?;
+        while let Some(first) = remainder.first() {
+            let segment = segments.get_segments_from(first.block)[0];
+            let reader = segment.open_reader(self.files)?;
+            resolver.resolve_in_segment(
+                &reader,
+                split_candidates(&mut remainder, segment.blocks.last),
+            )?;
         }
+        Ok(())
+    }
+
+    /// Gives its hits to `resolver`. Returns the non-empty lists of the IDs for which flushed blocks
+    /// remain to be searched.
+    fn search_memory_blocks(&mut self, resolver: &mut CandidateResolver) -> Vec<QueryList> {
+        let ids = resolver.ids;
+        let lists = QueryList::split_ids(ids, self.compute_key_range(ids.len()));
+        let mut lists = Vec::from_iter(lists.into_iter().filter(|it| !it.get_queries().is_empty()));
+        lists.iter().for_each(|list| self.probe_memory_blocks(list));
+        resolver.resolve_in_memory(self.memory_blocks, &self.take_candidates());
+        if *self.blocks.start() > self.view.segments.get_last_block() {
+            return Vec::new();
+        }
+        resolver.remove_found_queries(&mut lists);
+        lists
+    }
+
+    fn probe_memory_blocks(&mut self, list: &QueryList) {
         let (view, queries, bounds) = (self.view, list.get_queries(), list.get_bounds());
         let blocks = self.memory_blocks;
-        let mut probe_block = |block: &MemoryBlock, queries: &[Query]| {
+        let mut probe_block = |block: &MemoryBlock, queries: &[Query], origin| {
             let header = &block.encoded.header;
+            if origin == QueryOrigin::IndexMatch {
+                return self.candidates.probe_block(header, queries, KeyRange::FULL, &[]);
+            }
             let filters = [
                 (header.dense_range, block.encoded.get_section(header.filter)),
                 (block.outlier_range, &block.outlier_filter),
@@ -240,9 +270,10 @@ impl<'a> CandidateSearch<'a> {
                 index.record_lookup(&view.memory_blocks, blocks, queries.len(), bounds);
                 index.visit_blocks(blocks, queries, probe_block)
             }
-            None => blocks.iter().for_each(|block| probe_block(block, queries)),
+            None => {
+                blocks.iter().for_each(|block| probe_block(block, queries, QueryOrigin::Unfiltered))
+            }
         }
-        *self.blocks.start() <= self.view.segments.get_last_block()
     }
 
     fn search_segments(&mut self, list: &mut QueryList) -> Result<(), StorageError> {
@@ -291,18 +322,22 @@ impl<'a> CandidateSearch<'a> {
         Ok(())
     }
 
-    fn search_index(&mut self, list: QueryList) -> Result<(), StorageError> {
+    fn search_index(
+        &mut self,
+        searched_runs: &[Arc<Run>],
+        list: &QueryList,
+    ) -> Result<(), StorageError> {
         self.last_read_range = list.get_bounds();
         let index_range = list.get_bounds().to_index_range();
         let is_single_query = list.get_queries().len() == 1;
         let mut runs = Vec::new();
-        for run in self.view.runs.iter().filter(|run| run.blocks.intersects_range(&self.blocks)) {
+        for run in searched_runs.iter().filter(|run| run.blocks.intersects_range(&self.blocks)) {
             if is_single_query || run.create_reader(self.files).has_key_in_range(index_range)? {
                 runs.push(run);
             }
         }
         if !runs.is_empty() {
-            let list = list.into_index_queries();
+            let list = list.to_index_queries();
             for run in runs {
                 run.create_reader(self.files).collect_candidates(&list, &mut self.candidates)?;
             }
@@ -329,24 +364,39 @@ impl<'a> CandidateResolver<'a> {
         self.hits
     }
 
-    fn resolve_in_part(
+    /// Removes the queries that a hit has answered, and the lists that are then empty.
+    fn remove_found_queries(&self, lists: &mut Vec<QueryList>) {
+        let positions = self.hits.iter().map(|hit| hit.0);
+        let mut positions =
+            Vec::from_iter(positions.filter(|&it| !self.ids[it as usize].is_family()));
+        positions.sort_unstable();
+        lists.iter_mut().for_each(|list| list.remove_positions(&positions));
+        lists.retain(|list| !list.get_queries().is_empty());
+    }
+
+    /// Reads the pages of all parts in one call, so that the device serves them in parallel.
+    fn resolve_in_segment(
         &mut self,
         reader: &SegmentReader,
-        part: &Part,
-        candidates: &[Candidate],
+        mut candidates: &[Candidate],
     ) -> Result<(), StorageError> {
-        let (directory, reader) = (reader.load_directory(part)?, &reader.file);
-        let is_stored =
-            |block| directory.binary_search_by_key(&block, |it| it.header.block).is_ok();
-        if let Some(Candidate { block, .. }) = candidates.iter().find(|it| !is_stored(it.block)) {
-            let reason = format!("it lacks block {block}, in which the index has an ID");
-            return Err(reader.create_corruption_error(reason));
+        let mut pages = PageSelection::default();
+        while let Some(first) = candidates.first() {
+            let part = &reader.select_parts(BlockRange::from_block(first.block))[0];
+            let directory = reader.load_directory(part)?;
+            for group in group_by_block(split_candidates(&mut candidates, part.blocks.last)) {
+                let block = group[0].block;
+                let stored = find_stored_block(&directory, block).ok_or_else(|| {
+                    let reason = format!("it lacks block {block}, in which the index has an ID");
+                    reader.file.create_corruption_error(reason)
+                })?;
+                pages.add_block(stored, group);
+            }
         }
-        let (pages, page_candidates) = select_pages(&directory, candidates);
-        reader.visit_sections(&pages, |index, page| {
-            let (format, group) = page_candidates[index];
+        reader.file.visit_sections(&pages.extents, |index, page| {
+            let (format, group) = pages.candidates[index];
             let result = Page::parse(format, page).and_then(|page| self.search_page(page, group));
-            result.map_err(|error| reader.create_corruption_error(error))
+            result.map_err(|error| reader.file.create_corruption_error(error))
         })
     }
 
@@ -409,21 +459,41 @@ impl<'a> CandidateResolver<'a> {
     }
 }
 
-/// Returns the pages that `candidates` select in `blocks`, and each page's format and candidates.
-pub(super) fn select_pages<'a>(
-    blocks: &[StoredBlock],
-    candidates: &'a [Candidate],
-) -> (Vec<Extent>, Vec<(RowFormat, &'a [Candidate])>) {
-    let (mut pages, mut page_candidates) = (Vec::new(), Vec::new());
-    for group in group_by_block(candidates) {
-        let index = blocks.binary_search_by_key(&group[0].block, |block| block.header.block);
-        let block = &blocks[index.expect("a candidate's block is not empty")];
-        for (page_index, group) in group_by_page(&block.header, group) {
-            pages.push(block.header.pages[page_index].add_offset(block.body_offset));
-            page_candidates.push((block.header.row_format, group));
+/// Removes and returns the sorted `candidates` up to `last_block`.
+fn split_candidates<'a>(
+    candidates: &mut &'a [Candidate],
+    last_block: BlockNumber,
+) -> &'a [Candidate] {
+    let head;
+    (head, *candidates) =
+        candidates.split_at(candidates.partition_point(|it| it.block <= last_block));
+    head
+}
+
+#[derive(Default)]
+pub(super) struct PageSelection<'a> {
+    pub extents: Vec<Extent>,
+    /// Each page's format and candidates.
+    pub candidates: Vec<(RowFormat, &'a [Candidate])>,
+}
+
+impl<'a> PageSelection<'a> {
+    /// Returns the pages that `candidates` select in `blocks`.
+    pub fn new(blocks: &[StoredBlock], candidates: &'a [Candidate]) -> Self {
+        let mut pages = Self::default();
+        for group in group_by_block(candidates) {
+            let block = find_stored_block(blocks, group[0].block);
+            pages.add_block(block.expect("a candidate's block is not empty"), group);
+        }
+        pages
+    }
+
+    fn add_block(&mut self, block: &StoredBlock, candidates: &'a [Candidate]) {
+        for (page_index, group) in group_by_page(&block.header, candidates) {
+            self.extents.push(block.header.pages[page_index].add_offset(block.body_offset));
+            self.candidates.push((block.header.row_format, group));
         }
     }
-    (pages, page_candidates)
 }
 
 /// Yields each page's index and candidates. `candidates` must be sorted, so one for the whole block

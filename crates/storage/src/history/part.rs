@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use mergeledger_protocol::encode;
+use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Serialize};
 
-use super::block::{BlockHeader, EncodedBlock, MemoryBlock};
+use super::block::{BlockHeader, EncodedBlock, MemoryBlock, count_items_through};
 use super::cache::CacheValue;
 use super::container::{ContainerReader, Extent, write_section};
 use super::files::BlockRange;
@@ -71,6 +72,14 @@ impl StoredBlock {
 /// In ascending block order.
 pub(super) type BlockDirectory = Vec<StoredBlock>;
 
+pub(super) fn find_stored_block(
+    directory: &[StoredBlock],
+    block: BlockNumber,
+) -> Option<&StoredBlock> {
+    let count = count_items_through(directory, block, |stored| stored.header.block);
+    directory[..count].last().filter(|stored| stored.header.block == block)
+}
+
 pub(super) fn iter_block_sections(directory: &[StoredBlock]) -> impl Iterator<Item = Extent> {
     directory.iter().flat_map(|block| {
         let sections = [&block.header.filter].into_iter().chain(&block.header.pages);
@@ -106,7 +115,7 @@ fn write_encoded_blocks<'a>(
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_types::{BlockNumber, Body, DecidedBlock, Operation, PaymentId};
+    use mergeledger_types::{Body, DecidedBlock, Operation, PaymentId};
 
     use super::*;
 

@@ -65,13 +65,19 @@ impl QueryList {
         self.queries.push(Query { key: get_id_key(id), hash: IdHash::new(id), position });
     }
 
-    /// Replaces each ID with its index key, and sorts the list.
-    pub fn into_index_queries(mut self) -> Self {
-        for query in &mut self.queries {
-            query.key = compute_index_key(query.key, query.hash);
+    /// Returns a sorted list with each ID's index key.
+    pub fn to_index_queries(&self) -> Self {
+        let convert_query = |it: &Query| Query { key: compute_index_key(it.key, it.hash), ..*it };
+        let mut queries = Vec::from_iter(self.queries.iter().map(convert_query));
+        sort_by_key(&mut queries, |query| query.key);
+        Self { queries, bounds: self.bounds.to_index_range(), remaining_scan_count: 0 }
+    }
+
+    /// Removes the queries whose positions are in the sorted `positions`.
+    pub fn remove_positions(&mut self, positions: &[u32]) {
+        if !positions.is_empty() {
+            self.queries.retain(|query| positions.binary_search(&query.position).is_err());
         }
-        sort_by_key(&mut self.queries, |query| query.key);
-        Self { bounds: self.bounds.to_index_range(), remaining_scan_count: 0, ..self }
     }
 
     pub fn get_queries(&self) -> &[Query] {

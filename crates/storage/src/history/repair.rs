@@ -220,7 +220,7 @@ fn find_unindexed_id_range(
     if let Some(run) = view.runs.iter().find(|run| run.blocks.contains_block(decided.block)) {
         for list in QueryList::split_ids(&ids, KeyRange::FULL) {
             run.create_reader(files)
-                .collect_candidates(&list.into_index_queries(), &mut candidates)?;
+                .collect_candidates(&list.to_index_queries(), &mut candidates)?;
         }
     }
     let candidates = candidates.into_sorted_candidates().into_iter();

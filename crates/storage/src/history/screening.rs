@@ -11,7 +11,7 @@ use super::archive::screen_catalog;
 use super::candidates::Candidate;
 use super::files::{FileKind, ShardFiles};
 use super::key::{KeyRange, get_id_key};
-use super::lookup::{CandidateResolver, select_pages};
+use super::lookup::{CandidateResolver, PageSelection};
 use super::page::Page;
 use super::part::{Part, StoredBlock};
 use super::query::{Query, QueryList, probe_filter};
@@ -82,7 +82,7 @@ impl<'a> Screening<'a> {
         });
         let runs: Vec<_> = runs.collect();
         if !runs.is_empty() {
-            let list = list.into_index_queries();
+            let list = list.to_index_queries();
             runs.iter().for_each(|run| run.collect_possible_positions(&list, &mut self.positions));
         }
     }
@@ -96,7 +96,7 @@ impl<'a> Screening<'a> {
         let Some(parts) = segment.find_cached_parts(self.files) else {
             return self.add_positions(list, segment.dense_range);
         };
-        let name = self.files.format_name(FileKind::Segment(segment.blocks));
+        let (_, name) = self.files.get_formatted_name(FileKind::Segment(segment.blocks));
         parts.iter().for_each(|part| self.screen_part(segment, &name, part, list));
     }
 
@@ -141,7 +141,8 @@ impl<'a> Screening<'a> {
         directory: &[StoredBlock],
         candidates: &[Candidate],
     ) {
-        let (extents, groups) = select_pages(directory, candidates);
+        let PageSelection { extents, candidates: groups } =
+            PageSelection::new(directory, candidates);
         for (extent, (format, group)) in extents.into_iter().zip(groups) {
             let bytes = self.files.find_cached_section(name, extent);
             let page = bytes.as_ref().and_then(|bytes| Page::parse(format, bytes).ok());

@@ -113,7 +113,7 @@ impl Segment {
         &self,
         files: &'a ShardFiles,
     ) -> Result<SegmentReader<'a>, StorageError> {
-        let file = self.create_reader(files);
+        let file = self.create_reader(files).with_shared_descriptor();
         let parts = files.cache.get_or_load(self.get_parts_key(), || self.read_parts(&file))?;
         Ok(SegmentReader { segment: *self, files, file, parts })
     }

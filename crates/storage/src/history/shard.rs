@@ -89,7 +89,8 @@ impl ShardStore {
     }
 
     /// Returns the position in `ids` and the record of each ID that was decided in a block up to
-    /// `last_block`, sorted by position. The ID of a family finds all its settlements.
+    /// `last_block`, sorted by position. The ID of a family finds all its settlements. Any other
+    /// ID that a fault has stored twice may be found only once.
     pub fn find_operations(
         &self,
         ids: &[PaymentId],

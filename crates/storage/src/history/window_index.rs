@@ -26,6 +26,13 @@ const MAX_CHAIN_LENGTH: usize = 16;
 /// data-dependent branch, so its cache misses overlap.
 const CHUNK_ID_COUNT: usize = 64;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueryOrigin {
+    /// The block has an ID with nearly the same hash, so its filter would rule out few.
+    IndexMatch,
+    Unfiltered,
+}
+
 #[derive(Default)]
 pub(super) struct WindowIndex {
     /// Ascending and disjoint. Each has room for all memory blocks, so about two exist and none is
@@ -101,18 +108,18 @@ impl WindowIndex {
         &self,
         mut blocks: &[Arc<MemoryBlock>],
         queries: &[Query],
-        mut probe_block: impl FnMut(&MemoryBlock, &[Query]),
+        mut probe_block: impl FnMut(&MemoryBlock, &[Query], QueryOrigin),
     ) {
         for generation in &self.generations {
             while let Some(block) = blocks.first()
                 && block.get_block() < generation.blocks[0]
             {
-                probe_block(block, queries);
+                probe_block(block, queries, QueryOrigin::Unfiltered);
                 blocks = &blocks[1..];
             }
             blocks = &blocks[generation.visit_blocks(blocks, queries, &mut probe_block)..];
         }
-        blocks.iter().for_each(|block| probe_block(block, queries));
+        blocks.iter().for_each(|block| probe_block(block, queries, QueryOrigin::Unfiltered));
     }
 
     fn insert_new_blocks(&mut self, memory_blocks: &[Arc<MemoryBlock>]) {
@@ -186,7 +193,7 @@ impl Generation {
         &self,
         blocks: &[Arc<MemoryBlock>],
         queries: &[Query],
-        probe_block: &mut impl FnMut(&MemoryBlock, &[Query]),
+        probe_block: &mut impl FnMut(&MemoryBlock, &[Query], QueryOrigin),
     ) -> usize {
         let Some(first) = blocks.first() else { return 0 };
         let start = self.blocks.partition_point(|&block| block < first.get_block());
@@ -206,11 +213,13 @@ impl Generation {
             if let Some(block) = index.and_then(|index| blocks.get(index)) {
                 block_queries.clear();
                 block_queries.extend(group.iter().map(|&(_, index)| queries[index as usize]));
-                probe_block(block, &block_queries);
+                probe_block(block, &block_queries, QueryOrigin::IndexMatch);
             }
         }
         if !unresolved_queries.is_empty() {
-            blocks.iter().for_each(|block| probe_block(block, &unresolved_queries));
+            blocks
+                .iter()
+                .for_each(|block| probe_block(block, &unresolved_queries, QueryOrigin::Unfiltered));
         }
         blocks.len()
     }
@@ -290,7 +299,7 @@ mod tests {
         let searched = &blocks[blocks.len().saturating_sub(lag)..];
         let mut probes = Vec::new();
         index.record_lookup(blocks, searched, queries.len(), KeyRange::FULL);
-        index.visit_blocks(searched, &queries, |block, queries| {
+        index.visit_blocks(searched, &queries, |block, queries, _| {
             probes.extend(queries.iter().map(|query| (block.get_block().0, query.key)))
         });
         probes

@@ -238,6 +238,27 @@ fn new_random_id_reads_at_most_one_page_past_the_index_memory() {
 }
 
 #[test]
+fn recent_hit_reads_no_run_that_lacks_its_filters() {
+    let options = HistoryOptions {
+        flush_operation_count: 8_000,
+        index_memory_bytes: 90_000,
+        recent_file_bytes: 0,
+        ..HistoryOptions::default()
+    };
+    let (mut chain, mut replica) = (Chain::new(1), Replica::new(1, options));
+    (0..300).for_each(|_| _ = chain.push_block(1_000, &[IdKind::Random]));
+    replica.apply_through(&chain, chain.get_last_block()).unwrap();
+    replica.history.flush_blocks(BlockNumber(298)).unwrap();
+    replica.disk.remove_file(&replica.list_files(".index")[0]).unwrap();
+    let find_block = |block: u64| {
+        let ids = list_ids(chain.get_block(BlockNumber(block)));
+        replica.history.find_operations(&ids, replica.applied_block).map(|hits| hits.len())
+    };
+    assert_eq!([298, 300].map(|block| find_block(block).unwrap()), [1_000; 2]);
+    assert!(matches!(find_block(1), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
 fn late_ids_are_ruled_out_in_memory_after_their_blocks_are_flushed() {
     let options = HistoryOptions {
         flush_operation_count: 8_000,

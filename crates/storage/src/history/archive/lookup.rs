@@ -15,7 +15,7 @@ use crate::history::cache::FileId;
 use crate::history::candidates::{Candidate, CandidateList, group_by_block};
 use crate::history::files::{BlockRange, ShardFiles};
 use crate::history::key::{IdHash, KeyRange};
-use crate::history::lookup::{CandidateResolver, MemoryLookup, select_pages};
+use crate::history::lookup::{CandidateResolver, MemoryLookup, PageSelection};
 use crate::history::page::Page;
 use crate::history::part::StoredBlock;
 use crate::history::query::{Query, QueryList, probe_filter};
@@ -177,9 +177,9 @@ impl EntryProbe {
             }
         }
         let candidates = candidates.into_sorted_candidates();
-        let (pages, page_candidates) = select_pages(blocks, &candidates);
-        reader.visit_sections(&pages, |index, page| {
-            let (format, group) = page_candidates[index];
+        let pages = PageSelection::new(blocks, &candidates);
+        reader.visit_sections(&pages.extents, |index, page| {
+            let (format, group) = pages.candidates[index];
             let result =
                 Page::parse(format, page).and_then(|page| resolver.search_page(page, group));
             result.map_err(|error| reader.name.create_corruption_error(error))

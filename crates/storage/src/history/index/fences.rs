@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::page::PAGE_ENTRY_COUNT;
 use crate::history::container::Extent;
 use crate::history::key::KeyRange;
 
@@ -44,10 +43,8 @@ impl FenceList {
         Some(list)
     }
 
-    /// Is twice as much for disk format 1, whose pages are smaller and whose filters are larger.
-    pub fn estimate_memory_bytes(entry_count: u32) -> u64 {
+    pub fn estimate_memory_bytes(page_count: usize) -> u64 {
         const PAGE_BYTES: usize = size_of::<u64>() + size_of::<(u32, [u8; 8])>();
-        let page_count = (entry_count as usize).div_ceil(PAGE_ENTRY_COUNT);
         (size_of::<Self>() + page_count * PAGE_BYTES) as u64
     }
 

@@ -24,9 +24,11 @@ pub(in crate::history) struct Line([u64; WORD_COUNT]);
 impl Line {
     #[inline]
     fn contains_hash(&self, first_word: u64, hash: IdHash) -> bool {
-        let [first_bit, bits @ ..] = select_bits(hash);
-        let words = self.0[1..].iter().zip(bits);
-        words.fold(first_word >> first_bit, |result, (word, bit)| result & word >> bit) & 1 == 1
+        let mut result = first_word >> select_bit(hash, 0);
+        for index in 1..WORD_COUNT {
+            result &= self.0[index] >> select_bit(hash, index);
+        }
+        result & 1 == 1
     }
 }
 
@@ -76,7 +78,9 @@ impl Filter {
         let mut lines = vec![Line::default(); line_count];
         for hash in hashes {
             let words = &mut lines[select_line_index(hash, line_count)].0;
-            words.iter_mut().zip(select_bits(hash)).for_each(|(word, bit)| *word |= 1 << bit);
+            for (index, word) in words.iter_mut().enumerate() {
+                *word |= 1 << select_bit(hash, index);
+            }
         }
         Self::Lines(lines.into())
     }
@@ -123,10 +127,9 @@ fn select_line_index(hash: IdHash, line_count: usize) -> usize {
     (((hash.mix_bits(LINE_MULTIPLIER) >> 32) * line_count as u64) >> 32) as usize
 }
 
-#[inline]
-fn select_bits(hash: IdHash) -> [u64; WORD_COUNT] {
-    let bits = hash.mix_bits(BIT_MULTIPLIER);
-    std::array::from_fn(|index| bits >> (16 + 6 * index) & 63)
+#[inline(always)]
+fn select_bit(hash: IdHash, word_index: usize) -> u64 {
+    hash.mix_bits(BIT_MULTIPLIER) >> (16 + 6 * word_index) & 63
 }
 
 #[cfg(test)]

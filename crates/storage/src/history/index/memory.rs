@@ -139,6 +139,10 @@ impl<T> ResidentSections<T> {
         self.sections[index].as_ref().map(|(section, _)| section)
     }
 
+    pub fn is_fully_allowed(&self) -> bool {
+        self.allowed_count == self.sections.len()
+    }
+
     pub fn has_unloaded_section(&self) -> bool {
         self.loaded_count < self.allowed_count
     }

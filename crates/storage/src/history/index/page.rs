@@ -5,7 +5,18 @@ use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 
 use crate::history::key::{IndexEntry, KeyRange};
 
-pub(super) const PAGE_ENTRY_COUNT: usize = 512;
+const MAX_PAGE_ENTRY_COUNT: usize = 512;
+const SMALL_PAGE_ENTRY_COUNT: usize = 128;
+const MIN_SMALL_PAGE_BITS_PER_KEY: u64 = 20;
+
+/// A small page is faster to read and to verify, but its fence takes one more bit of memory per key.
+/// So a partition has small pages if there was memory for a large filter.
+pub(super) fn choose_page_entry_count(entry_count: u32, filter_bytes: u64) -> usize {
+    match filter_bytes * 8 >= u64::from(entry_count) * MIN_SMALL_PAGE_BITS_PER_KEY {
+        true => SMALL_PAGE_ENTRY_COUNT,
+        false => MAX_PAGE_ENTRY_COUNT,
+    }
+}
 
 pub(super) fn encode_index_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
     encode_into(&entries.len(), output);
@@ -32,11 +43,11 @@ impl<'a> IndexPage<'a> {
 
     fn parse_prefix(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
         let entry_count: usize = decode_prefix(bytes)?;
-        if entry_count > PAGE_ENTRY_COUNT {
+        if entry_count > MAX_PAGE_ENTRY_COUNT {
             return Err(DecodeError::from_value(
                 "entry count of an index page",
                 entry_count,
-                0..=PAGE_ENTRY_COUNT,
+                0..=MAX_PAGE_ENTRY_COUNT,
             ));
         }
         let mut decode_column = || Column::decode(bytes, entry_count);
@@ -95,7 +106,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=PAGE_ENTRY_COUNT)) {
+        fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=MAX_PAGE_ENTRY_COUNT)) {
             let entries: Vec<IndexEntry> = values.into_iter().map(IndexEntry).collect();
             let bytes = encode_page(&entries);
             let page = IndexPage::parse(&bytes).unwrap();
@@ -104,7 +115,7 @@ mod tests {
 
         #[test]
         fn search_finds_every_entry_with_the_key(
-            fields in prop::collection::btree_set((1..40_u128, 0..9_u128), 0..=PAGE_ENTRY_COUNT),
+            fields in prop::collection::btree_set((1..40_u128, 0..9_u128), 0..=MAX_PAGE_ENTRY_COUNT),
         ) {
             let entries = Vec::from_iter(fields.iter().map(|(key, block)| IndexEntry(key << 70 | block)));
             let bytes = encode_page(&entries);
@@ -120,7 +131,7 @@ mod tests {
             bytes in prop::collection::vec(prop_oneof![0..9_u8, any::<u8>()], 0..100),
         ) {
             if let Ok(page) = IndexPage::parse(&bytes) {
-                prop_assert!(Vec::from_iter(page.iter_entries_from(0)).len() <= PAGE_ENTRY_COUNT);
+                prop_assert!(Vec::from_iter(page.iter_entries_from(0)).len() <= MAX_PAGE_ENTRY_COUNT);
             }
         }
     }

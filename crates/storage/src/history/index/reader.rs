@@ -23,7 +23,8 @@ pub(in crate::history) struct RunReader<'a> {
 
 impl<'a> RunReader<'a> {
     pub(super) fn new(run: &'a Run, files: &'a ShardFiles) -> Self {
-        Self { run, files, file: files.create_reader(FileKind::IndexRun(run.blocks)) }
+        let file = files.create_reader(FileKind::IndexRun(run.blocks)).with_shared_descriptor();
+        Self { run, files, file }
     }
 
     /// Usually answered from one cached page. This is what keeps the cost of time-ordered IDs

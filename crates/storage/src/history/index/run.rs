@@ -13,6 +13,7 @@ use super::bucket_filter::visit_filter_matches;
 use super::fences::FenceList;
 use super::filter::{Filter, select_line, visit_line_matches};
 use super::memory::ResidentSections;
+use super::page::choose_page_entry_count;
 use super::reader::RunReader;
 use crate::StorageError;
 use crate::history::cache::FileId;
@@ -31,8 +32,10 @@ pub(in crate::history) struct Partition {
 }
 
 impl Partition {
+    /// May be too high for disk formats 1 and 2, which have no small pages.
     pub(super) fn get_fence_bytes(&self) -> u64 {
-        FenceList::estimate_memory_bytes(self.entry_count)
+        let page_entry_count = choose_page_entry_count(self.entry_count, self.get_filter_bytes());
+        FenceList::estimate_memory_bytes((self.entry_count as usize).div_ceil(page_entry_count))
     }
 
     pub(super) fn get_filter_bytes(&self) -> u64 {
@@ -117,6 +120,11 @@ impl Run {
             let entries = files.cache.get_value::<Vec<IndexEntry>>(key);
             entries.is_none_or(|entries| !select_entries(&entries, range).is_empty())
         })
+    }
+
+    /// Returns whether memory is allocated to the filters of all partitions.
+    pub fn has_memory_for_filters(&self) -> bool {
+        self.sections.read().filters.is_fully_allowed()
     }
 
     /// Appends the position of each query that no filter in memory rules out. Reads no file.

@@ -6,7 +6,7 @@ use mergeledger_protocol::encode;
 
 use super::fences::{Fence, FenceList};
 use super::filter::Filter;
-use super::page::{PAGE_ENTRY_COUNT, encode_index_page};
+use super::page::{choose_page_entry_count, encode_index_page};
 use super::run::{Partition, Run, RunSections};
 use crate::history::container::{write_directory, write_section};
 use crate::history::file_name::FileEnd;
@@ -146,9 +146,13 @@ impl RunBuilder {
         writer: &mut SequentialWriter,
         entries: &[IndexEntry],
     ) -> Result<Partition, StorageError> {
-        let mut fences = Vec::with_capacity(entries.len().div_ceil(PAGE_ENTRY_COUNT));
+        let filter = Filter::build(entries.iter().map(|entry| entry.get_hash()), self.bits_per_key);
+        let filter_bytes = filter.encode();
+        let page_entry_count =
+            choose_page_entry_count(entries.len() as u32, filter_bytes.len() as u64);
+        let mut fences = Vec::with_capacity(entries.len().div_ceil(page_entry_count));
         let mut page = Vec::new();
-        for page_entries in entries.chunks(PAGE_ENTRY_COUNT) {
+        for page_entries in entries.chunks(page_entry_count) {
             page.clear();
             encode_index_page(page_entries, &mut page);
             fences.push(Fence {
@@ -156,12 +160,11 @@ impl RunBuilder {
                 page: write_section(writer, &page)?,
             });
         }
-        let filter = Filter::build(entries.iter().map(|entry| entry.get_hash()), self.bits_per_key);
         let partition = Partition {
             keys: get_key_range(entries),
             entry_count: entries.len() as u32,
             fences: write_section(writer, &encode(&fences))?,
-            filter: write_section(writer, &filter.encode())?,
+            filter: write_section(writer, &filter_bytes)?,
         };
         let fences = FenceList::new(&fences).expect("the pages were written consecutively");
         self.keep_sections(files, &partition, fences, filter);
