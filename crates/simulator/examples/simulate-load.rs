@@ -30,6 +30,9 @@ struct Arguments {
     client_count: u16,
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(5..=10_000))]
     block_millis: u64,
+    /// Permits early cuts.
+    #[arg(long, value_parser = value_parser!(u64).range(5..=10_000))]
+    min_block_millis: Option<u64>,
     #[arg(long, default_value_t = RulesVersion::LATEST.0, value_parser = value_parser!(u16).range(1..=i64::from(RulesVersion::LATEST.0)))]
     rules_version: u16,
     /// One simulated payment represents this many.
@@ -102,6 +105,9 @@ fn create_simulation(arguments: &Arguments) -> LoadSimulation {
         contended_rate: rate.into(),
     };
     let mut simulation = LoadSimulation::new(&parameters, seed);
+    if let Some(millis) = arguments.min_block_millis {
+        simulation.set_min_block_interval(Duration::from_millis(millis));
+    }
     let options = CallerOptions::new(arguments.mix, rate.into());
     simulation
         .add_caller(&CallerOptions { client_count: arguments.client_count.into(), ..options });

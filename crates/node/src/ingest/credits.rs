@@ -24,6 +24,10 @@ const CREDIT_PERIOD_COUNT: usize = 5;
 const TARGET_FRAME_COUNT: usize = 48;
 /// Replaces it with early cuts, which trade CPU time for latency.
 const EARLY_CUT_FRAME_COUNT: usize = 8 * TARGET_FRAME_COUNT;
+/// With early cuts, the frames that a caller may send while one block executes.
+const EARLY_BLOCK_SLOT_COUNT: f64 = 2.0;
+/// Its floor per block interval.
+const MIN_EARLY_SLOT_COUNT: usize = 8;
 /// The most such frames per second. With their replies, they take about half of a core.
 const MAX_FRAME_RATE: f64 = 2000.0;
 /// Replaces `MAX_FRAME_RATE` while blocks take longer than a control period.
@@ -39,6 +43,8 @@ pub(crate) struct Credits {
     timing: Timing,
     network_thread_count: usize,
     pub has_early_cuts: bool,
+    /// A moving average of the time from a cut to the end of its block.
+    block_latency: Duration,
     /// The admission limit, per control period.
     share: u64,
     /// The values of `share` in the preceding periods, newest first. A debt may stem from their
@@ -93,6 +99,7 @@ impl Credits {
             timing,
             network_thread_count,
             has_early_cuts: false,
+            block_latency: Duration::ZERO,
             share,
             previous_shares: [0; CREDIT_PERIOD_COUNT],
             local_share: share,
@@ -159,6 +166,7 @@ impl Credits {
     }
 
     pub fn record_block_latency(&mut self, now: MonotonicTime, latency: Duration) {
+        self.block_latency = (self.block_latency * 7 + latency) / 8;
         if latency > self.timing.control_period {
             self.congestion_end_time = now + self.timing.credit_lifetime;
         }
@@ -258,10 +266,15 @@ impl Credits {
     }
 
     pub fn get_flush_slot_count(&self) -> u8 {
-        let frame_count =
-            if self.has_early_cuts { EARLY_CUT_FRAME_COUNT } else { TARGET_FRAME_COUNT };
-        (frame_count * self.network_thread_count / self.callers.len().max(1))
-            .clamp(1, u8::MAX.into()) as u8
+        let divide_frames = |count| count * self.network_thread_count / self.callers.len().max(1);
+        let mut slot_count = divide_frames(TARGET_FRAME_COUNT);
+        if self.has_early_cuts {
+            // Further frames would only take the CPU time that shortens the blocks.
+            let block_count = self.timing.block_interval.div_duration_f64(self.block_latency);
+            let useful_count = ((EARLY_BLOCK_SLOT_COUNT * block_count) as usize).max(MIN_EARLY_SLOT_COUNT);
+            slot_count = useful_count.min(divide_frames(EARLY_CUT_FRAME_COUNT));
+        }
+        slot_count.clamp(1, u8::MAX.into()) as u8
     }
 
     pub fn has_many_callers(&self) -> bool {

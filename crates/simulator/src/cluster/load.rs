@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mergeledger_client::ClientOptions;
 use mergeledger_node::NodeLimits;
+use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::RulesVersion;
 
 use super::Cluster;
@@ -93,6 +94,13 @@ impl LoadSimulation {
             self.payment_scale,
             self.cluster.get_time(),
         ));
+    }
+
+    /// Must precede the first step.
+    pub fn set_min_block_interval(&mut self, interval: Duration) {
+        let client = self.cluster.add_client(ClientOptions::default());
+        self.cluster.run_command(client, AdminCommand::SetMinBlockInterval(interval));
+        self.cluster.close_client(client);
     }
 
     /// Changes the offered payments per second of the first caller.
