@@ -271,7 +271,8 @@ impl Credits {
         if self.has_early_cuts {
             // Further frames would only take the CPU time that shortens the blocks.
             let block_count = self.timing.block_interval.div_duration_f64(self.block_latency);
-            let useful_count = ((EARLY_BLOCK_SLOT_COUNT * block_count) as usize).max(MIN_EARLY_SLOT_COUNT);
+            let useful_count =
+                ((EARLY_BLOCK_SLOT_COUNT * block_count) as usize).max(MIN_EARLY_SLOT_COUNT);
             slot_count = useful_count.min(divide_frames(EARLY_CUT_FRAME_COUNT));
         }
         slot_count.clamp(1, u8::MAX.into()) as u8
