@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
+use mergeledger_protocol::config::{ClusterConfig, DEFAULT_BLOCK_INTERVAL};
 use mergeledger_protocol::cut::{Cut, ReplicaReport, StreamId, StreamRange};
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::routes::Routes;
@@ -24,10 +24,6 @@ const FIRST_CUT_DELAY: Duration = Duration::from_millis(15);
 /// A block has a fixed cost of several round trips, so only fewer, larger blocks drain the backlog.
 const MAX_UNSTRETCHED_BLOCK_COUNT: u64 = 4;
 const BACKLOG_CUT_INTERVAL: Duration = DEFAULT_BLOCK_INTERVAL;
-
-/// With early cuts, a timer cut that is at most this late gets the last microsecond of the window
-/// that has just ended. Each window's allowance then meets one block interval of payments.
-const MAX_BACKDATING: Duration = Duration::from_millis(50);
 
 pub(crate) struct CutScheduler {
     last_cut_time: Option<MonotonicTime>,
@@ -72,8 +68,9 @@ impl CutScheduler {
         routes: &Routes,
         clocks: &mut MemberClocks,
     ) -> Option<Entry> {
-        let is_timer_cut = context.poll_deadline(self.next_cut_time);
-        if !is_timer_cut && !self.poll_early_cut(context, state, reports, routes) {
+        if !context.poll_deadline(self.next_cut_time)
+            && !self.poll_early_cut(context, state, reports, routes)
+        {
             return None;
         }
         let block_interval = state.config.block_interval;
@@ -82,10 +79,7 @@ impl CutScheduler {
         if block > watermark + context.limits.get_cut_window(block_interval) {
             return None;
         }
-        let min_delay = (state.config.find_early_cut_interval().unwrap_or_default())
-            .max(if is_timer_cut { block_interval / 4 } else { Duration::ZERO });
-        self.next_cut_time =
-            context.now + compute_cut_delay(context.unix_micros, block_interval, min_delay);
+        self.next_cut_time = context.now + compute_cut_delay(context.unix_micros, &state.config);
         context.poll_deadline(self.next_cut_time);
         let is_stretched = block_interval < BACKLOG_CUT_INTERVAL
             && block > watermark + MAX_UNSTRETCHED_BLOCK_COUNT;
@@ -96,7 +90,12 @@ impl CutScheduler {
         }
         self.last_cut_time = Some(context.now);
         let unix_micros = clocks.estimate_unix_micros(context, &state.membership.voters);
-        let timestamp_micros = choose_block_time(state, unix_micros, is_timer_cut);
+        // Strictly later, so that times order a hold and the update that starts a period cap.
+        let mut timestamp_micros = unix_micros.max(state.last_timestamp_micros + 1);
+        if state.config.requires_new_window(block) {
+            let window = state.config.get_window(state.last_timestamp_micros) + 1;
+            timestamp_micros = timestamp_micros.max(window * block_interval.as_micros() as u64);
+        }
         clocks.record_block_time(context.now, timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         if !cut.ranges.is_empty() {
@@ -152,27 +151,12 @@ impl CutScheduler {
     }
 }
 
-/// Returns the time of the next block.
-fn choose_block_time(state: &State, unix_micros: u64, is_timer_cut: bool) -> u64 {
-    let State { config, last_block, last_timestamp_micros, .. } = state;
-    let interval_micros = config.block_interval.as_micros() as u64;
-    let offset = Duration::from_micros(unix_micros % interval_micros);
-    let ends_window = is_timer_cut
-        && config.find_early_cut_interval().is_some()
-        && offset < MAX_BACKDATING.min(config.block_interval / 4);
-    let time_micros =
-        unix_micros.saturating_sub(if ends_window { offset.as_micros() as u64 + 1 } else { 0 });
-    time_micros.max(match config.requires_new_window(*last_block + 1) {
-        true => (config.get_window(*last_timestamp_micros) + 1) * interval_micros,
-        // Strictly later, so that times order a hold and the update that starts a period cap.
-        false => last_timestamp_micros + 1,
-    })
-}
-
-/// Timer cuts fall on multiples of the interval in Unix time, so their phase survives late polls, stalls
-/// and leader changes. The delay is measured on the monotonic clock, and exceeds `min_delay` by less
-/// than one interval whatever the wall clock does.
-fn compute_cut_delay(unix_micros: u64, block_interval: Duration, min_delay: Duration) -> Duration {
+/// Cuts fall on multiples of the interval in Unix time, so their phase survives late polls, stalls
+/// and leader changes. The delay is measured on the monotonic clock, and is between 0.25 and 1.25
+/// intervals whatever the wall clock does. With early cuts, it is at least `min_block_interval`.
+fn compute_cut_delay(unix_micros: u64, config: &ClusterConfig) -> Duration {
+    let block_interval = config.block_interval;
+    let min_delay = config.find_early_cut_interval().unwrap_or_default().max(block_interval / 4);
     let interval_micros = (block_interval.as_micros() as u64).max(1);
     let delay = Duration::from_micros(interval_micros - unix_micros % interval_micros);
     if delay < min_delay { delay + block_interval } else { delay }
