@@ -79,7 +79,8 @@ impl CapWindow {
     }
 
     pub fn compute_checksum(&self) -> u64 {
-        chain_word(self.checksum, self.number)
+        // Without usage, the number has no effect, and an idle block leaves the digest of the state unchanged.
+        if self.used_amounts.is_empty() { 0 } else { chain_word(self.checksum, self.number) }
     }
 }
 

@@ -13,6 +13,7 @@ mod congestion;
 mod contention;
 mod divergence;
 mod duplicates;
+mod early_cuts;
 mod exchange_bytes;
 mod failures;
 mod fastest_row;
