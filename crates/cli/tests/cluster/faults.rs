@@ -14,6 +14,32 @@ const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const PAYER: AccountId = AccountId(1);
 const PAYEE: AccountId = AccountId(2);
 
+/// Turns each function, which takes options of `local start`, into a test without and one with early cuts.
+macro_rules! test_both_settings {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            #[test]
+            fn without_early_cuts() {
+                super::$name("");
+            }
+
+            #[test]
+            fn with_early_cuts() {
+                super::$name("--min-block-interval 40ms");
+            }
+        }
+    )*};
+}
+
+test_both_settings!(
+    paused_follower_and_leader_do_not_stop_commits,
+    killed_leader_does_not_stop_commits,
+    all_nodes_killed_under_recorded_load,
+    emptied_data_directory_is_restored,
+    rolled_back_data_directory_catches_up,
+    corrupted_data_directory_is_repaired,
+);
+
 fn get_next_node(node: NodeId) -> NodeId {
     NodeId(node.0 % 3 + 1)
 }
@@ -62,9 +88,8 @@ fn copy_files(source: &Path, destination: &Path) {
     }
 }
 
-#[test]
-fn paused_follower_and_leader_do_not_stop_commits() {
-    let cluster = TestCluster::start("");
+fn paused_follower_and_leader_do_not_stop_commits(options: &str) {
+    let cluster = TestCluster::start(options);
     let mut load = RecordedLoad::start(&cluster, "contended", 25);
     for is_leader in [false, true] {
         let leader = cluster.find_leader();
@@ -77,9 +102,8 @@ fn paused_follower_and_leader_do_not_stop_commits() {
     load.assert_promises_hold();
 }
 
-#[test]
-fn killed_leader_does_not_stop_commits() {
-    let cluster = TestCluster::start("--nodes 6");
+fn killed_leader_does_not_stop_commits(options: &str) {
+    let cluster = TestCluster::start(&format!("--nodes 6 {options}"));
     let mut load = RecordedLoad::start(&cluster, "peak", 12);
     cluster.kill_node(cluster.find_leader());
     load.wait_for_commits(4000);
@@ -88,18 +112,16 @@ fn killed_leader_does_not_stop_commits() {
     load.assert_promises_hold();
 }
 
-#[test]
-fn all_nodes_killed_under_recorded_load() {
-    let cluster = TestCluster::start("");
+fn all_nodes_killed_under_recorded_load(options: &str) {
+    let cluster = TestCluster::start(options);
     let load = RecordedLoad::start(&cluster, "contended", 8);
     NODES.into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
     cluster.restart_nodes();
     load.assert_promises_hold();
 }
 
-#[test]
-fn emptied_data_directory_is_restored() {
-    let cluster = TestCluster::start("");
+fn emptied_data_directory_is_restored(options: &str) {
+    let cluster = TestCluster::start(options);
     let load = RecordedLoad::start(&cluster, "peak", 8);
     let node = cluster.find_leader();
     restart_with_disk_change(&cluster, node, |directory| fs::remove_dir_all(directory).unwrap());
@@ -107,9 +129,8 @@ fn emptied_data_directory_is_restored() {
     assert_node_completes_majority(&cluster, node);
 }
 
-#[test]
-fn rolled_back_data_directory_catches_up() {
-    let cluster = TestCluster::start("");
+fn rolled_back_data_directory_catches_up(options: &str) {
+    let cluster = TestCluster::start(options);
     let load = RecordedLoad::start(&cluster, "peak", 6);
     let (node, backup) = (cluster.find_leader(), cluster.get_directory().join("backup"));
     restart_with_disk_change(&cluster, node, |directory| copy_files(directory, &backup));
@@ -128,9 +149,8 @@ fn rolled_back_data_directory_catches_up() {
     assert_node_stores_outcomes(&cluster, node, &outcomes);
 }
 
-#[test]
-fn corrupted_data_directory_is_repaired() {
-    let cluster = TestCluster::start("");
+fn corrupted_data_directory_is_repaired(options: &str) {
+    let cluster = TestCluster::start(options);
     let load = RecordedLoad::start(&cluster, "peak", 8);
     let node = cluster.find_leader();
     restart_with_disk_change(&cluster, node, |directory| {
@@ -143,6 +163,24 @@ fn corrupted_data_directory_is_repaired() {
     });
     load.assert_promises_hold();
     assert_node_completes_majority(&cluster, node);
+}
+
+#[test]
+fn min_block_interval_changes_under_load_and_survives_a_restart() {
+    let cluster = TestCluster::start("--shards 6");
+    let text = cluster.run_text("cluster set --min-block-interval 1s", 1);
+    assert!(text.contains("between 5ms and the block_interval 200ms, got 1s"), "{text}");
+    let mut load = RecordedLoad::start(&cluster, "contended", 15);
+    for interval in ["5ms", "200ms", "20ms"] {
+        let settings = cluster.run_json(&format!("cluster set --min-block-interval {interval}"));
+        assert_eq!(settings["min_block_interval"], interval);
+        load.wait_for_commits(2000);
+    }
+    let expected = cluster.run_json("cluster show");
+    NODES.into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
+    cluster.restart_nodes();
+    load.assert_promises_hold();
+    assert_eq!(cluster.run_json("cluster show"), expected);
 }
 
 #[test]

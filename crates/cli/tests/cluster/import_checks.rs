@@ -39,10 +39,18 @@ fn long_chain_commits_and_scarce_funds_pay_the_first_rows() {
 
 #[test]
 fn cap_spreads_rows_over_blocks() {
-    let cluster = start_cluster();
+    check_import_above_a_cap(&start_cluster());
+}
+
+#[test]
+fn cap_spreads_rows_over_the_windows_of_early_cuts() {
+    check_import_above_a_cap(&TestCluster::start("--nodes 1 --shards 2 --min-block-interval 5ms"));
+}
+
+fn check_import_above_a_cap(cluster: &TestCluster) {
     cluster.import_accounts([(1, 100), (2, 0)]);
     cluster.run_json("account update 1 --debit-cap-per-block 25");
-    write_transfers(&cluster, [(1, 2, 10); 10]);
+    write_transfers(cluster, [(1, 2, 10); 10]);
     assert_eq!(
         cluster.run_json("import payments payments.csv --expected-total 100")["committed"],
         10

@@ -8,7 +8,8 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::{BlockNumber, NodeId};
 
-use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
+use crate::ledger::Ledger;
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
 
 /// With the product's archive limits.
 fn run_archive_scenario(row_count: u8, scenario: impl Fn(&mut Ledger) + Sync) {

@@ -8,7 +8,8 @@ use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_simulator::{Call, ClusterParameters, NodeAction};
 use mergeledger_types::{Body, MAX_AMOUNT, NodeId};
 
-use crate::ledger::{ACCOUNTS, OPENING_BALANCE, create_leg, run_custom_scenario, run_scenario};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{ACCOUNTS, OPENING_BALANCE, create_leg};
 
 #[test]
 fn invalid_operation_fails_alone_and_is_not_recorded() {

@@ -40,9 +40,13 @@ fn get_last_block(ledger: &Ledger) -> u64 {
 fn read_block_time(ledger: &mut Ledger, id: PaymentId, block: BlockNumber) -> u64 {
     let shard = ledger.cluster.get_config().get_shard_count().get_payment_shard(id);
     let query = Query::GetBlockTime(block);
-    let call = Call::SendRequest(Request::Query { shard, block: BlockSelector::AtLeast(block), query });
+    let call =
+        Call::SendRequest(Request::Query { shard, block: BlockSelector::AtLeast(block), query });
     match &ledger.cluster.run_call(ledger.client, call).reply {
-        Some(Ok(Reply::Response(Response::Answer { answer: Answer::BlockTime(Some(micros)), .. }))) => *micros,
+        Some(Ok(Reply::Response(Response::Answer {
+            answer: Answer::BlockTime(Some(micros)),
+            ..
+        }))) => *micros,
         reply => panic!("expected the time of block {block}, got {reply:?}"),
     }
 }
@@ -105,7 +109,10 @@ fn idle_cluster_has_no_more_blocks_or_frames_than_without_early_cuts() {
             let frame_count: u64 = counts.iter().map(|counts| counts.total_count).sum();
             (get_last_block(&ledger) - first_block, frame_count)
         });
-        assert!(early.0 <= default.0 + 1 && early.1 <= default.1 * 21 / 20, "{early:?}, {default:?}");
+        assert!(
+            early.0 <= default.0 + 1 && early.1 <= default.1 * 21 / 20,
+            "{early:?}, {default:?}"
+        );
     }
 }
 
@@ -125,7 +132,9 @@ fn change_of_the_setting_gives_no_window_a_second_allowance() {
                     let outcome = ledger.decide_operations(vec![payment.clone()])[0];
                     if outcome.get_refusal().is_none() {
                         let micros = read_block_time(ledger, payment.id, outcome.get_block());
-                        *amounts.entry(ledger.cluster.get_config().get_window(micros)).or_default() += CAP;
+                        *amounts
+                            .entry(ledger.cluster.get_config().get_window(micros))
+                            .or_default() += CAP;
                     }
                 }
                 set_min_interval(ledger, interval);
@@ -138,7 +147,8 @@ fn change_of_the_setting_gives_no_window_a_second_allowance() {
 #[test]
 fn capacity_equals_that_of_default_blocks_at_twice_the_load() {
     let [default, early] = [DEFAULT_BLOCK_INTERVAL, MIN_INTERVAL].map(|interval| {
-        let mut simulation = LoadSimulation::new(&create_parameters(1, 20.0, DEFAULT_BLOCK_INTERVAL), 0);
+        let mut simulation =
+            LoadSimulation::new(&create_parameters(1, 20.0, DEFAULT_BLOCK_INTERVAL), 0);
         simulation.set_min_block_interval(interval);
         simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 0.5 * NODE_CAPACITY));
         simulation.run_step(Duration::from_secs(2));

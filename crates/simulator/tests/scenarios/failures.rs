@@ -13,9 +13,8 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::{NodeId, PaymentId};
 
-use crate::ledger::{
-    ACCOUNTS, Ledger, OPENING_BALANCE, run_custom_scenario, run_nearly_empty_blocks, run_scenario,
-};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, run_nearly_empty_blocks};
 
 /// Runs load for `duration`, and requires every call to end within `max_latency`.
 fn check_load_latency(ledger: &mut Ledger, duration: Duration, max_latency: Duration) {

@@ -6,7 +6,8 @@ use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
-use crate::ledger::{Ledger, run_custom_scenario};
+use crate::ledger::Ledger;
+use crate::ledger::both_settings::run_custom_scenario;
 use crate::routes::{list_replicas, wait_for_substitution};
 
 #[test]

@@ -40,6 +40,35 @@ pub fn run_custom_scenario(
     assert_eq!(list_failure_messages(create_parameters, scenario), [""; 0]);
 }
 
+/// Like the functions above, but each seed runs both without and with early cuts.
+pub mod both_settings {
+    use super::*;
+
+    const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+    pub fn run_scenario(node_count: u32, scenario: impl Fn(&mut Ledger) + Sync) {
+        run_custom_scenario(|seed| ClusterParameters::new(node_count, 3, 6, seed), scenario);
+    }
+
+    pub fn run_custom_scenario(
+        create_parameters: impl Fn(u64) -> ClusterParameters + Sync,
+        scenario: impl Fn(&mut Ledger) + Sync,
+    ) {
+        super::run_custom_scenario(&create_parameters, &scenario);
+        let create_early_parameters = |seed| {
+            let mut parameters = create_parameters(seed);
+            parameters
+                .set_min_block_interval(MIN_BLOCK_INTERVAL.min(parameters.genesis.block_interval));
+            parameters
+        };
+        assert_eq!(
+            list_failure_messages(create_early_parameters, scenario),
+            [""; 0],
+            "with early cuts"
+        );
+    }
+}
+
 /// For a `scenario` that plants a bug.
 pub fn assert_scenario_fails(
     expected_message: &str,

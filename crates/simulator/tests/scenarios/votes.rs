@@ -11,7 +11,8 @@ use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_simulator::{Call, ClusterParameters, NodeAction};
 use mergeledger_types::{NodeId, ShardId};
 
-use crate::ledger::{Ledger, run_custom_scenario};
+use crate::ledger::Ledger;
+use crate::ledger::both_settings::run_custom_scenario;
 
 const SHARD: ShardId = ShardId(0);
 const WRITER: NodeId = NodeId(1);
