@@ -33,7 +33,7 @@ impl IndexerHealth {
     /// Returns `None` if the cluster has no indexer. `block` is the newest cut.
     pub async fn fetch(client: &Client, block: BlockNumber) -> Option<Self> {
         let config = client.get_cached_config();
-        let min_block = block.saturating_sub(config.convert_to_block_count(MAX_NORMAL_LAG));
+        let min_block = block.saturating_sub(config.count_max_blocks(MAX_NORMAL_LAG));
         let index = IndexClient::new(client.clone(), Duration::ZERO);
         let probes = config.indexers.iter().map(|record| probe_indexer(&index, record, min_block));
         let indexers = join_all(probes).await;

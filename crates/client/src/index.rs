@@ -210,7 +210,13 @@ impl IndexClient {
         if let Some(block) = period.last_block.filter(|&block| block <= current_block) {
             return Ok(block);
         }
-        for offset in (0..=CLOSING_WAIT_BLOCK_COUNT).filter(|_| period.end_time.is_some()) {
+        let (config, start_time) = (self.client.get_cached_config(), tokio::time::Instant::now());
+        // With early cuts, those blocks alone would hardly cover a difference between the clocks.
+        let max_offset = CLOSING_WAIT_BLOCK_COUNT * config.count_max_blocks(config.block_interval);
+        let can_wait = |&offset: &u64| {
+            offset <= CLOSING_WAIT_BLOCK_COUNT || start_time.elapsed() < config.block_interval
+        };
+        for offset in (0..=max_offset).take_while(can_wait).filter(|_| period.end_time.is_some()) {
             let status = self.client.wait_for_cut(current_block + offset).await?;
             if status.last_cut_time_micros >= period.end_time {
                 return Ok(status.last_cut_block);

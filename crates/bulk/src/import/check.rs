@@ -70,6 +70,9 @@ async fn plan_file<R: Record>(
         if file_respellings.len() > MAX_RESPELLING_COUNT {
             return Err(file_respellings[0].create_error());
         }
+        plan.has_capped_account |= accounts.iter().flatten().any(|account| {
+            account.limits.debit_cap_per_block.or(account.limits.credit_cap_per_block).is_some()
+        });
         planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten())?;
         planner.set_parents(block, parents)?;
         let mut operations = operations.into_iter();

@@ -319,6 +319,9 @@ impl Record for PaymentRecord {
         }
         let mut results = vec![None; records.len()];
         for stage in stages.into_values() {
+            if input.plan.has_capped_account && client.wait_for_next_cap_window().await.is_err() {
+                input.stop_applying();
+            }
             if input.is_stopped() || !stage.submit_stage(client, &mut results).await {
                 break;
             }

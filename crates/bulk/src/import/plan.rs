@@ -22,6 +22,8 @@ pub(super) struct Plan {
     full_chunk_count: u64,
     last_chunk: Vec<u8>,
     verdicts: Vec<Verdict>,
+    /// Each stage then needs the whole allowance of the per-block caps.
+    pub has_capped_account: bool,
 }
 
 /// Yields the predictions in the order of their entries.
@@ -33,8 +35,14 @@ pub(super) struct PlanReader<'a> {
 
 impl Default for Plan {
     fn default() -> Self {
-        let (full_chunk_count, last_chunk, verdicts) = Default::default();
-        Self { full_chunks: SpillMap::new(MAX_CHUNK_COUNT), full_chunk_count, last_chunk, verdicts }
+        let (full_chunk_count, last_chunk, verdicts, has_capped_account) = Default::default();
+        Self {
+            full_chunks: SpillMap::new(MAX_CHUNK_COUNT),
+            full_chunk_count,
+            last_chunk,
+            verdicts,
+            has_capped_account,
+        }
     }
 }
 

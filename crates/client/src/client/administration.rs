@@ -42,6 +42,26 @@ impl Client {
         }
     }
 
+    /// Returns once later blocks share no allowance of a per-block cap with the current one. Without
+    /// early cuts, that is at once. It fails with [`ClientError::Timeout`] while block time stands still.
+    pub async fn wait_for_next_cap_window(&self) -> Result<(), ClientError> {
+        let config = self.get_cached_config();
+        if config.find_early_cut_interval().is_none() {
+            return Ok(());
+        }
+        let get_window =
+            |status: &NodeStatus| status.last_cut_time_micros.map(|it| config.get_window(it));
+        let mut status = self.wait_for_cut(self.fetch_current_block().await?).await?;
+        let (window, deadline) = (get_window(&status), Instant::now() + self.get_timeout());
+        while get_window(&status) <= window {
+            if Instant::now() > deadline {
+                return Err(ClientError::Timeout);
+            }
+            status = self.wait_for_cut(status.last_cut_block + 1).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the configuration in use, which any response from a node keeps up to date.
     pub fn get_cached_config(&self) -> Arc<ClusterConfig> {
         Arc::clone(&self.handle.drivers.get_first_driver().read_snapshot().config)
