@@ -28,7 +28,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [bulk-connections](bulk-connections.md) | Why did eight-core machines collapse with idle cores? |
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
 | | [resource-limits](resource-limits.md) | What stops one caller from exhausting a node? |
-| Load | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
+| Load | [early-cuts](early-cuts.md) | How does a payment stop waiting for the timer, without multiplying caps? |
+| | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
 | | [overload](overload.md) | How much does a node admit during a backlog? |
 | | [flow-control](flow-control.md) | How does one controller replace the budgets and windows? |
 | | [admission-window](admission-window.md) | How is an overload regulated without swings? |

@@ -25,8 +25,17 @@ def isolate_region_briefly(run: FaultRun) -> None:
 
 @pytest.mark.resources(seconds=90, core_count=5, memory_gib=4)
 def test_loss_of_the_leaders_region_loses_no_payment() -> None:
+    check_loss_of_the_leaders_region()
+
+
+@pytest.mark.resources(seconds=90, core_count=5, memory_gib=4)
+def test_loss_of_the_leaders_region_with_early_cuts_loses_no_payment() -> None:
+    check_loss_of_the_leaders_region(min_block_interval="5ms")
+
+
+def check_loss_of_the_leaders_region(**settings: object) -> None:
     scenario = Scenario(Layout((0, 1, 2), 1), isolate_region_briefly, fault_duration_seconds=0)
-    report = run_scenario(scenario, ["--workload", "contended", "--rate", 5000], "20k")
+    report = run_scenario(scenario, ["--workload", "contended", "--rate", 5000], "20k", **settings)
     counts = {key: report[key] for key in ["violations", "unknown", "unsent"]}
     check_promise(not any(counts.values()), f"{counts}: {report['violation_messages']}")
     (fault_second,) = report["fault_seconds"]
