@@ -219,32 +219,56 @@ impl<'a> ContainerReader<'a> {
         extents: &[Extent],
         mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        let cached_sections = self.find_cached_suffix(extents);
+        let find_section = |name: &str, extent| self.files.find_cached_section(name, extent);
+        let cached_sections = self.find_cached_suffix(extents, find_section);
         let read_count = extents.len() - cached_sections.len();
-        self.visit_stored_sections(&extents[..read_count], &mut visit)?;
+        self.visit_stored_ranges(&extents[..read_count], |index, bytes| {
+            let extent = extents[index];
+            visit(index, self.verify_section(extent, bytes, extent.offset)?)
+        })?;
         let mut sections = (read_count..).zip(cached_sections.iter().rev());
         sections.try_for_each(|(index, section)| visit(index, section))
     }
 
-    /// Returns the verified sections at the end of `extents` that the copy of a recent file has, last
-    /// first. They need no descriptor and no buffer.
-    fn find_cached_suffix(&self, extents: &[Extent]) -> Vec<Bytes> {
+    /// Like [`Self::visit_sections`], but the caller must verify the bytes.
+    pub fn visit_unverified_ranges(
+        &self,
+        extents: &[Extent],
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Result<(), StorageError> {
+        let cached_ranges = self.find_cached_suffix(extents, |name, extent| {
+            self.files.disk.find_cached_bytes(name, extent.offset..extent.get_end())
+        });
+        let read_count = extents.len() - cached_ranges.len();
+        (read_count..).zip(cached_ranges.iter().rev()).for_each(|(index, it)| visit(index, it));
+        self.visit_stored_ranges(&extents[..read_count], |index, bytes| {
+            visit(index, bytes);
+            Ok(())
+        })
+    }
+
+    /// Returns the bytes at the end of `extents` that the copy of a recent file has, last first. They
+    /// need no descriptor and no buffer.
+    fn find_cached_suffix(
+        &self,
+        extents: &[Extent],
+        find_bytes: impl Fn(&str, Extent) -> Option<Bytes>,
+    ) -> Vec<Bytes> {
         if self.mode == OpenMode::Uncached || extents.is_empty() {
             return Vec::new();
         }
         let (_, name) = self.files.get_formatted_name(self.kind);
-        let find_section = |&extent| self.files.find_cached_section(&name, extent);
-        extents.iter().rev().map_while(find_section).collect()
+        extents.iter().rev().map_while(|&extent| find_bytes(&name, extent)).collect()
     }
 
-    /// Sections that are close together share one read.
-    fn visit_stored_sections(
+    /// Ranges that are close together share one read.
+    fn visit_stored_ranges(
         &self,
         extents: &[Extent],
         mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         /// Reading this many unused bytes costs about as much as another read.
-        const MAX_GAP_BYTES: u64 = 16 << 10;
+        const MAX_GAP_BYTES: u64 = 8 << 10;
         /// No read has sections that start in two ranges of this size.
         const READ_RANGE_BYTES: u64 = 8 << 20;
         let mut groups = extents.chunk_by(|left, right| {
@@ -266,7 +290,10 @@ impl<'a> ContainerReader<'a> {
                 file.read_at(range.start, span).map_err(|error| self.classify_error(error))?;
             }
             for (&extent, index) in group.iter().zip(&mut indices) {
-                visit(index, self.verify_section(extent, span, range.start)?)?;
+                let bytes = (extent.offset.checked_sub(range.start))
+                    .and_then(|start| span.get(start as usize..)?.get(..extent.length as usize))
+                    .ok_or_else(|| self.create_corruption_error("its sections overlap"))?;
+                visit(index, bytes)?;
             }
         }
         Ok(())

@@ -95,14 +95,17 @@ impl RowFormat {
     /// Reads the first `N` fields of the row at the start of `bytes`.
     #[inline(always)]
     fn decode_row<const N: usize>(&self, mut bytes: &[u8]) -> [u64; N] {
-        std::array::from_fn(|index| {
+        let mut fields = [0; N];
+        for (index, field) in fields.iter_mut().enumerate() {
             let width = usize::from(self.widths[index]);
             let word = bytes
                 .first_chunk()
                 .map_or_else(|| load_partial_word(bytes), |word| u64::from_le_bytes(*word));
             bytes = &bytes[width..];
-            self.minimums[index].wrapping_add(word & ((1_u128 << (8 * (width & 15))) - 1) as u64)
-        })
+            *field = self.minimums[index]
+                .wrapping_add(word & ((1_u128 << (8 * (width & 15))) - 1) as u64);
+        }
+        fields
     }
 }
 

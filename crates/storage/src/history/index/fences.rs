@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::page::PAGE_ENTRY_COUNT;
 use crate::history::container::Extent;
 use crate::history::key::KeyRange;
 
@@ -19,6 +20,8 @@ pub(super) struct FenceList {
     key_shift: u32,
     /// The reduced first key of each page.
     page_keys: Box<[u64]>,
+    /// The reduced last key of the last page.
+    last_key: u64,
     start_offset: u64,
     /// Each page's end after `start_offset`, and its checksum.
     pages: Box<[(u32, [u8; 8])]>,
@@ -37,13 +40,16 @@ impl FenceList {
         };
         let pages = fences.iter().map(convert_page).collect::<Option<_>>()?;
         let key_shift = u64::BITS.saturating_sub(key_span.leading_zeros());
+        let last_key = (key_span >> key_shift) as u64;
         let mut list =
-            Self { first_key, key_shift, page_keys: Box::default(), start_offset, pages };
+            Self { first_key, key_shift, page_keys: Box::default(), last_key, start_offset, pages };
         list.page_keys = fences.iter().map(|fence| list.reduce_key(fence.keys.first)).collect();
         Some(list)
     }
 
-    pub fn estimate_memory_bytes(page_count: usize) -> u64 {
+    /// Is twice as much for disk format 1, whose pages are smaller and whose filters are larger.
+    pub fn estimate_memory_bytes(entry_count: u32) -> u64 {
+        let page_count = (entry_count as usize).div_ceil(PAGE_ENTRY_COUNT);
         const PAGE_BYTES: usize = size_of::<u64>() + size_of::<(u32, [u8; 8])>();
         (size_of::<Self>() + page_count * PAGE_BYTES) as u64
     }
@@ -54,6 +60,14 @@ impl FenceList {
         let start = self.page_keys.partition_point(|&key| key < first);
         let later_count = self.page_keys[start..].iter().take_while(|&&key| key <= last).count();
         start.saturating_sub(1)..start + later_count
+    }
+
+    /// Returns where `key` is within the key range of a page, in 256ths.
+    pub fn interpolate_key(&self, page_index: usize, key: u128) -> u8 {
+        let start = self.page_keys[page_index];
+        let end = self.page_keys.get(page_index + 1).map_or(self.last_key, |&key| key);
+        let step = end.saturating_sub(start) / 256 + 1;
+        (self.reduce_key(key).saturating_sub(start) / step).try_into().unwrap_or(u8::MAX)
     }
 
     pub fn get_page(&self, index: usize) -> Extent {

@@ -1,7 +1,7 @@
 //! The Bloom filter of an index partition.
 //!
 //! Every random ID probes the filter of every run, so a probe touches one cache line: a key sets
-//! one bit in each of its eight words. At 10, 14 and 20 bits per key, about 1.1%, 0.18% and 0.03% of
+//! one bit in each of its eight words. At 8, 10, 14 and 20 bits per key, about 3%, 1.1%, 0.18% and 0.03% of
 //! absent keys pass.
 
 use super::bucket_filter;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::Run;
 
-const MIN_BITS_PER_KEY: u64 = 10;
+const MIN_BITS_PER_KEY: u64 = 8;
 /// Of a run that holds all entries of its shard.
 const MAX_BASE_BITS_PER_KEY: u64 = 16;
 const MAX_BITS_PER_KEY: u64 = 22;

@@ -13,6 +13,7 @@ mod merge;
 mod page;
 mod reader;
 mod run;
+mod slices;
 mod writer;
 
 pub(super) use copy::{IndexCopy, IndexRequest, IndexResponse};
@@ -20,6 +21,6 @@ pub(super) use fences::Fence;
 pub(super) use filter::Filter;
 pub(super) use memory::IndexMemory;
 pub(super) use merge::{Merge, choose_merge_inputs, copy_run_prefix};
-pub(super) use page::IndexPage;
+pub(super) use page::decode_exact_page;
 pub(super) use run::{Partition, Run};
 pub(super) use writer::create_run;

@@ -1,53 +1,62 @@
-//! A page of a run: its entry count (a varint), and its sorted entries in three columns.
+//! The entries of a page or of one of its [slices](super::slices): their count (a varint), and the
+//! sorted entries in three columns.
 
 use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
 
+use super::slices::{is_sliced_page, split_page};
 use crate::history::key::{IndexEntry, KeyRange};
 
-const MAX_PAGE_ENTRY_COUNT: usize = 512;
-const SMALL_PAGE_ENTRY_COUNT: usize = 128;
-const MIN_SMALL_PAGE_BITS_PER_KEY: u64 = 20;
+pub(super) const PAGE_ENTRY_COUNT: usize = 512;
 
-/// A small page is faster to read and to verify, but its fence takes one more bit of memory per key.
-/// So a partition has small pages if there was memory for a large filter.
-pub(super) fn choose_page_entry_count(entry_count: u32, filter_bytes: u64) -> usize {
-    match filter_bytes * 8 >= u64::from(entry_count) * MIN_SMALL_PAGE_BITS_PER_KEY {
-        true => SMALL_PAGE_ENTRY_COUNT,
-        false => MAX_PAGE_ENTRY_COUNT,
-    }
-}
-
-pub(super) fn encode_index_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
+pub(super) fn encode_entry_block(entries: &[IndexEntry], output: &mut Vec<u8>) {
     encode_into(&entries.len(), output);
     encode_column(entries.iter().map(|entry| entry.to_columns()[0]), output);
     encode_column(entries.iter().map(|entry| entry.to_columns()[1]), output);
     encode_column(entries.iter().map(|entry| entry.to_columns()[2]), output);
 }
 
-/// A view of an encoded page, which a search does not have to decode.
-pub(in crate::history) struct IndexPage<'a> {
+pub(super) fn parse_page(page: &[u8]) -> Result<Vec<EntryBlock<'_>>, DecodeError> {
+    split_page(page).map(EntryBlock::parse).collect()
+}
+
+/// Appends all entries. Returns `None` if `page` is malformed, or has no slices and is longer than its
+/// entries.
+pub(in crate::history) fn decode_exact_page(
+    page: &[u8],
+    entries: &mut Vec<IndexEntry>,
+) -> Option<()> {
+    for mut bytes in split_page(page) {
+        EntryBlock::parse_prefix(&mut bytes).ok()?.append_entries(KeyRange::FULL, entries);
+        (bytes.is_empty() || is_sliced_page(page)).then_some(())?;
+    }
+    (!page.is_empty()).then_some(())
+}
+
+/// A view of encoded entries, which a search does not have to decode.
+pub(super) struct EntryBlock<'a> {
     entry_count: usize,
     columns: [Column<'a>; 3],
 }
 
-impl<'a> IndexPage<'a> {
+impl<'a> EntryBlock<'a> {
     pub fn parse(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
         Self::parse_prefix(&mut bytes)
     }
 
-    /// Returns `None` unless `bytes` is exactly one page.
-    pub fn parse_exact(mut bytes: &'a [u8]) -> Option<Self> {
-        Self::parse_prefix(&mut bytes).ok().filter(|_| bytes.is_empty())
+    /// Returns the first and the last key, if it has any.
+    pub fn find_keys(&self) -> Option<KeyRange> {
+        let last = self.get_entry(self.entry_count.checked_sub(1)?).get_key();
+        Some(KeyRange { first: self.get_entry(0).get_key(), last })
     }
 
     fn parse_prefix(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
         let entry_count: usize = decode_prefix(bytes)?;
-        if entry_count > MAX_PAGE_ENTRY_COUNT {
+        if entry_count > PAGE_ENTRY_COUNT {
             return Err(DecodeError::from_value(
                 "entry count of an index page",
                 entry_count,
-                0..=MAX_PAGE_ENTRY_COUNT,
+                0..=PAGE_ENTRY_COUNT,
             ));
         }
         let mut decode_column = || Column::decode(bytes, entry_count);
@@ -56,9 +65,15 @@ impl<'a> IndexPage<'a> {
 
     /// Appends the entries whose keys are in `range`.
     pub fn append_entries(&self, range: KeyRange, entries: &mut Vec<IndexEntry>) {
-        let start = self.count_entries_while(|key| key < range.first);
-        let end = self.count_entries_while(|key| key <= range.last);
-        entries.extend((start..end).map(|index| self.get_entry(index)));
+        let Some(keys) = self.find_keys() else { return };
+        let indices = match range.first <= keys.first && keys.last <= range.last {
+            true => 0..self.entry_count,
+            false => {
+                self.count_entries_while(|key| key < range.first)
+                    ..self.count_entries_while(|key| key <= range.last)
+            }
+        };
+        entries.extend(indices.map(|index| self.get_entry(index)));
     }
 
     pub fn find_entries(&self, key: u128) -> impl Iterator<Item = IndexEntry> {
@@ -100,26 +115,26 @@ mod tests {
 
     fn encode_page(entries: &[IndexEntry]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        encode_index_page(entries, &mut bytes);
+        encode_entry_block(entries, &mut bytes);
         bytes
     }
 
     proptest! {
         #[test]
-        fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=MAX_PAGE_ENTRY_COUNT)) {
+        fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=PAGE_ENTRY_COUNT)) {
             let entries: Vec<IndexEntry> = values.into_iter().map(IndexEntry).collect();
             let bytes = encode_page(&entries);
-            let page = IndexPage::parse(&bytes).unwrap();
+            let page = EntryBlock::parse(&bytes).unwrap();
             prop_assert_eq!(Vec::from_iter(page.iter_entries_from(0)), entries);
         }
 
         #[test]
         fn search_finds_every_entry_with_the_key(
-            fields in prop::collection::btree_set((1..40_u128, 0..9_u128), 0..=MAX_PAGE_ENTRY_COUNT),
+            fields in prop::collection::btree_set((1..40_u128, 0..9_u128), 0..=PAGE_ENTRY_COUNT),
         ) {
             let entries = Vec::from_iter(fields.iter().map(|(key, block)| IndexEntry(key << 70 | block)));
             let bytes = encode_page(&entries);
-            let page = IndexPage::parse(&bytes).unwrap();
+            let page = EntryBlock::parse(&bytes).unwrap();
             for key in (0..=40).map(|key| key << 70) {
                 let expected = entries.iter().copied().filter(|entry| entry.get_key() == key);
                 prop_assert_eq!(Vec::from_iter(page.find_entries(key)), Vec::from_iter(expected));
@@ -130,8 +145,8 @@ mod tests {
         fn garbage_index_page_decodes_to_bounded_output(
             bytes in prop::collection::vec(prop_oneof![0..9_u8, any::<u8>()], 0..100),
         ) {
-            if let Ok(page) = IndexPage::parse(&bytes) {
-                prop_assert!(Vec::from_iter(page.iter_entries_from(0)).len() <= MAX_PAGE_ENTRY_COUNT);
+            if let Ok(page) = EntryBlock::parse(&bytes) {
+                prop_assert!(Vec::from_iter(page.iter_entries_from(0)).len() <= PAGE_ENTRY_COUNT);
             }
         }
     }

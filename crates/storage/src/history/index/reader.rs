@@ -6,14 +6,36 @@ use mergeledger_protocol::decode;
 
 use super::fences::{Fence, FenceList};
 use super::filter::Filter;
-use super::page::IndexPage;
+use super::page::{EntryBlock, parse_page};
 use super::run::{Run, select_entries};
+use super::slices::SliceRange;
 use crate::StorageError;
 use crate::history::candidates::{Candidate, CandidateList};
 use crate::history::container::{ContainerReader, Extent};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
-use crate::history::key::{IndexEntry, KeyRange};
+use crate::history::key::{IdHash, IndexEntry, KeyRange};
 use crate::history::query::{Query, QueryList};
+
+/// A query, and a page that may have its key.
+struct PageSearch {
+    page: Extent,
+    /// See [`FenceList::interpolate_key`].
+    key_position: u8,
+    key: u128,
+    hash: IdHash,
+    /// `None` if several queries have the key.
+    position: Option<u32>,
+}
+
+fn search_page(blocks: &[EntryBlock], searches: &[PageSearch], candidates: &mut CandidateList) {
+    for &PageSearch { key, hash, position, .. } in searches {
+        let has_key = |it: &&EntryBlock| it.find_keys().is_some_and(|keys| keys.contains_key(key));
+        for entry in blocks.iter().filter(has_key).flat_map(|block| block.find_entries(key)) {
+            let block = entry.get_block();
+            candidates.push_candidate(Candidate { block, hash: Some(hash), position });
+        }
+    }
+}
 
 pub(in crate::history) struct RunReader<'a> {
     run: &'a Run,
@@ -54,7 +76,7 @@ impl<'a> RunReader<'a> {
         Ok(false)
     }
 
-    /// Reads one page for each query that no filter rules out.
+    /// Reads a part of one page for each query that no filter rules out.
     pub fn collect_candidates(
         &self,
         list: &QueryList,
@@ -62,31 +84,60 @@ impl<'a> RunReader<'a> {
     ) -> Result<(), StorageError> {
         self.load_filters(list.get_queries())?;
         let mut matches = self.run.select_matches(list.get_queries());
-        matches.sort_by_key(|(index, _)| *index);
+        matches.sort_by_key(|(index, query)| (*index, query.key));
         let mut searches = Vec::new();
         for matches in matches.chunk_by(|left, right| left.0 == right.0) {
             let fences = self.load_fences(matches[0].0)?;
             // One candidate per query and entry would be quadratic for IDs with one key.
             for group in matches.chunk_by(|left, right| left.1.key == right.1.key) {
-                let (query, is_unique) = (group[0].1, group.len() == 1);
-                let page_indices = fences.select_pages(KeyRange::from_key(query.key));
-                searches
-                    .extend(page_indices.map(|index| (fences.get_page(index), query, is_unique)));
+                let Query { key, hash, position } = group[0].1;
+                searches.extend(fences.select_pages(KeyRange::from_key(key)).map(|index| {
+                    PageSearch {
+                        page: fences.get_page(index),
+                        key_position: fences.interpolate_key(index, key),
+                        key,
+                        hash,
+                        position: (group.len() == 1).then_some(position),
+                    }
+                }));
             }
         }
-        searches.sort_by_key(|(page, ..)| page.offset);
-        let groups = Vec::from_iter(searches.chunk_by(|left, right| left.0 == right.0));
-        let pages = Vec::from_iter(groups.iter().map(|group| group[0].0));
+        searches.sort_by_key(|search| search.page.offset);
+        let groups = searches.chunk_by(|left, right| left.page == right.page);
+        let groups = self.search_slices(groups.collect(), candidates)?;
+        let pages = Vec::from_iter(groups.iter().map(|group| group[0].page));
         self.file.visit_sections(&pages, |index, page| {
-            let page = self.parse_page(page)?;
-            for &(_, Query { key, hash, position }, is_unique) in groups[index] {
-                let position = is_unique.then_some(position);
-                for block in page.find_entries(key).map(IndexEntry::get_block) {
-                    candidates.push_candidate(Candidate { block, hash: Some(hash), position });
-                }
-            }
-            Ok(())
+            self.parse_page(page).map(|blocks| search_page(&blocks, groups[index], candidates))
         })
+    }
+
+    /// Each of `groups` has one page's searches, in key order. Returns those that need their whole
+    /// page, because a slice is corrupt or the prediction has failed.
+    fn search_slices<'b>(
+        &self,
+        groups: Vec<&'b [PageSearch]>,
+        candidates: &mut CandidateList,
+    ) -> Result<Vec<&'b [PageSearch]>, StorageError> {
+        let Some(seed) = self.run.slice_seed else { return Ok(groups) };
+        let (mut reads, mut remaining_groups) = (Vec::new(), Vec::new());
+        for group in groups {
+            let (first, last) = (&group[0], &group[group.len() - 1]);
+            assert!(first.key <= last.key, "the searches of a page are not in key order");
+            match SliceRange::predict(first.page, [first.key_position, last.key_position]) {
+                Some(range) => reads.push((range, [first.key, last.key], group)),
+                None => remaining_groups.push(group),
+            }
+        }
+        let extents = Vec::from_iter(reads.iter().map(|read| read.0.get_extent()));
+        self.file.visit_unverified_ranges(&extents, |index, bytes| {
+            let (range, keys, group) = &reads[index];
+            match range.parse_slices(bytes, seed, *keys) {
+                Some(blocks) => search_page(&blocks, group, candidates),
+                None => remaining_groups.push(group),
+            }
+        })?;
+        remaining_groups.sort_by_key(|group| group[0].page.offset);
+        Ok(remaining_groups)
     }
 
     /// Appends the entries whose keys are in `range`, in order.
@@ -163,11 +214,12 @@ impl<'a> RunReader<'a> {
         entries: &mut Vec<IndexEntry>,
     ) -> Result<(), StorageError> {
         self.file.visit_sections(pages, |_, page| {
-            self.parse_page(page).map(|page| page.append_entries(range, entries))
+            self.parse_page(page)?.iter().for_each(|block| block.append_entries(range, entries));
+            Ok(())
         })
     }
 
-    fn parse_page<'b>(&self, page: &'b [u8]) -> Result<IndexPage<'b>, StorageError> {
-        IndexPage::parse(page).map_err(|error| self.file.create_corruption_error(error))
+    fn parse_page<'b>(&self, page: &'b [u8]) -> Result<Vec<EntryBlock<'b>>, StorageError> {
+        parse_page(page).map_err(|error| self.file.create_corruption_error(error))
     }
 }

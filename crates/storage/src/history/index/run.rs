@@ -13,13 +13,14 @@ use super::bucket_filter::visit_filter_matches;
 use super::fences::FenceList;
 use super::filter::{Filter, select_line, visit_line_matches};
 use super::memory::ResidentSections;
-use super::page::choose_page_entry_count;
 use super::reader::RunReader;
+use super::slices::SliceSeed;
 use crate::StorageError;
 use crate::history::cache::FileId;
 use crate::history::container::Extent;
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
 use crate::history::key::{IndexEntry, KeyRange};
+use crate::history::migration::MAX_MIGRATED_VERSION;
 use crate::history::query::{Query, QueryList};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,10 +33,8 @@ pub(in crate::history) struct Partition {
 }
 
 impl Partition {
-    /// May be too high for disk formats 1 and 2, which have no small pages.
     pub(super) fn get_fence_bytes(&self) -> u64 {
-        let page_entry_count = choose_page_entry_count(self.entry_count, self.get_filter_bytes());
-        FenceList::estimate_memory_bytes((self.entry_count as usize).div_ceil(page_entry_count))
+        FenceList::estimate_memory_bytes(self.entry_count)
     }
 
     pub(super) fn get_filter_bytes(&self) -> u64 {
@@ -58,6 +57,8 @@ pub(in crate::history) struct Run {
     /// The memory that all its filters would take.
     pub(super) filter_bytes: u64,
     pub(super) file_id: FileId,
+    /// `None` if its pages have no slices.
+    pub(super) slice_seed: Option<SliceSeed>,
     pub(super) partitions: Vec<Partition>,
     /// Never held during I/O.
     pub(super) sections: RwLock<RunSections>,
@@ -78,6 +79,7 @@ impl Run {
             fence_bytes: partitions.iter().map(Partition::get_fence_bytes).sum(),
             filter_bytes: partitions.iter().map(Partition::get_filter_bytes).sum(),
             file_id: files.cache.allocate_file_id(),
+            slice_seed: Some(SliceSeed::new(files.shard, blocks)),
             partitions,
             sections: RwLock::new(sections),
         }
@@ -85,7 +87,8 @@ impl Run {
 
     pub fn open(files: &ShardFiles, blocks: BlockRange) -> Result<Self, StorageError> {
         let reader = files.create_reader(FileKind::IndexRun(blocks));
-        let partitions: Vec<Partition> = reader.read_directory()?;
+        let trailer = reader.read_trailer()?;
+        let partitions: Vec<Partition> = reader.decode_directory(trailer)?;
         let mut sections = RunSections::default();
         for Partition { filter, entry_count, .. } in &partitions {
             if !Filter::is_valid_length(filter.length as usize, *entry_count as usize) {
@@ -95,7 +98,9 @@ impl Run {
             sections.fences.push_section(None);
             sections.filters.push_section(None);
         }
-        Ok(Self::new(files, blocks, reader.get_end()?.file_bytes, partitions, sections))
+        let mut run = Self::new(files, blocks, trailer.end.file_bytes, partitions, sections);
+        run.slice_seed.take_if(|_| trailer.version <= MAX_MIGRATED_VERSION);
+        Ok(run)
     }
 
     pub fn create_reader<'a>(&'a self, files: &'a ShardFiles) -> RunReader<'a> {

@@ -6,8 +6,9 @@ use mergeledger_protocol::encode;
 
 use super::fences::{Fence, FenceList};
 use super::filter::Filter;
-use super::page::{choose_page_entry_count, encode_index_page};
+use super::page::PAGE_ENTRY_COUNT;
 use super::run::{Partition, Run, RunSections};
+use super::slices::{PageEncoder, SliceSeed};
 use crate::history::container::{write_directory, write_section};
 use crate::history::file_name::FileEnd;
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
@@ -147,24 +148,21 @@ impl RunBuilder {
         entries: &[IndexEntry],
     ) -> Result<Partition, StorageError> {
         let filter = Filter::build(entries.iter().map(|entry| entry.get_hash()), self.bits_per_key);
-        let filter_bytes = filter.encode();
-        let page_entry_count =
-            choose_page_entry_count(entries.len() as u32, filter_bytes.len() as u64);
-        let mut fences = Vec::with_capacity(entries.len().div_ceil(page_entry_count));
-        let mut page = Vec::new();
-        for page_entries in entries.chunks(page_entry_count) {
-            page.clear();
-            encode_index_page(page_entries, &mut page);
+        let mut fences = Vec::with_capacity(entries.len().div_ceil(PAGE_ENTRY_COUNT));
+        let (mut encoder, seed) =
+            (PageEncoder::default(), SliceSeed::new(files.shard, self.blocks));
+        for page_entries in entries.chunks(PAGE_ENTRY_COUNT) {
+            let page = encoder.encode_page(page_entries, seed, writer.get_offset());
             fences.push(Fence {
                 keys: get_key_range(page_entries),
-                page: write_section(writer, &page)?,
+                page: write_section(writer, page)?,
             });
         }
         let partition = Partition {
             keys: get_key_range(entries),
             entry_count: entries.len() as u32,
             fences: write_section(writer, &encode(&fences))?,
-            filter: write_section(writer, &filter_bytes)?,
+            filter: write_section(writer, &filter.encode())?,
         };
         let fences = FenceList::new(&fences).expect("the pages were written consecutively");
         self.keep_sections(files, &partition, fences, filter);

@@ -9,8 +9,7 @@ use mergeledger_protocol::decode;
 use super::{find_contiguous_end, is_padding};
 use crate::StorageError;
 use crate::history::container::{ContainerReader, Trailer};
-use crate::history::index::{Fence, Filter, IndexPage, Partition};
-use crate::history::key::KeyRange;
+use crate::history::index::{Fence, Filter, Partition, decode_exact_page};
 
 /// Returns whether the partitions consist of whole pages and their filters, and leave no gap.
 pub(super) fn is_run_covered(
@@ -40,8 +39,7 @@ fn verify_partition(reader: &ContainerReader, partition: &Partition) -> Result<u
     let mut entries = Vec::new();
     reader.visit_sections(&pages, |index, page| {
         let start = entries.len();
-        let page = IndexPage::parse_exact(page).ok_or_else(create_error)?;
-        page.append_entries(KeyRange::FULL, &mut entries);
+        decode_exact_page(page, &mut entries).ok_or_else(create_error)?;
         let is_reachable =
             |key| fences[index].keys.contains_key(key) && partition.keys.contains_key(key);
         let is_valid = entries[start..].iter().all(|entry| is_reachable(entry.get_key()));
