@@ -36,19 +36,23 @@ impl RecentRanges {
 
     /// Returns the window whose IDs form the dense range of `block`. It may be empty.
     pub fn choose_window(&self, block: &DecidedBlock, segments: &SegmentList) -> KeyRange {
-        let sample = take_sorted_sample(block.operations.get_rows(), |row| row.id.0);
+        let sample = iter_sample(block.operations.get_rows()).map(|row| row.id.0);
         let block_time = u128::from(block.timestamp_micros / 1000) << ID_SUFFIX_BITS;
-        let mut anchored_sample = sample.clone();
-        anchored_sample.retain(|id| id.abs_diff(block_time) <= MAX_CLOCK_SKEW);
+        let is_near_block = |id: &u128| id.abs_diff(block_time) <= MAX_CLOCK_SKEW;
+        let anchored_sample = sort_ids(sample.clone().filter(is_near_block));
+        let whole_sample;
 
         // IDs near the block's time are preferred, so consecutive blocks choose the same cluster
         // and a segment's range stays narrow. Counters and a wrong block clock are the second case.
         let mut cluster = find_largest_cluster(&anchored_sample);
         let is_anchored = cluster.len() * 8 >= sample.len();
         if !is_anchored {
-            cluster = find_largest_cluster(&sample);
-            let is_dominant = cluster.len() * 4 >= sample.len() * 3;
-            if !is_dominant || block.operations.len() < MIN_UNANCHORED_OPERATION_COUNT {
+            if block.operations.len() < MIN_UNANCHORED_OPERATION_COUNT {
+                return KeyRange::EMPTY;
+            }
+            whole_sample = sort_ids(sample);
+            cluster = find_largest_cluster(&whole_sample);
+            if cluster.len() * 4 < whole_sample.len() * 3 {
                 return KeyRange::EMPTY;
             }
         }
@@ -80,27 +84,36 @@ fn exceeds_overlap_limit<'a>(ranges: impl Iterator<Item = &'a KeyRange>, id: u12
 
 /// Returns a narrow window that contains as many of the items' IDs as possible.
 pub(super) fn find_densest_window<T>(items: &[T], get_id: impl Fn(&T) -> u128) -> KeyRange {
-    let sample = take_sorted_sample(items, get_id);
+    let sample = sort_ids(iter_sample(items).map(get_id));
     let cluster = find_largest_cluster(&sample);
     cluster
         .get(cluster.len() / 2)
         .map_or(KeyRange::EMPTY, |&median| create_window(median, WINDOW_RADIUS))
 }
 
-fn take_sorted_sample<T>(items: &[T], get_id: impl Fn(&T) -> u128) -> Vec<u128> {
+fn iter_sample<T>(items: &[T]) -> impl ExactSizeIterator<Item = &T> + Clone {
     // An odd step avoids most resonance with clients that interleave kinds of IDs.
-    let step = (items.len() / SAMPLE_COUNT) | 1;
-    let mut sample: Vec<u128> = items.iter().step_by(step).map(get_id).collect();
-    sample.sort_unstable();
-    sample
+    items.iter().step_by((items.len() / SAMPLE_COUNT) | 1)
 }
 
+fn sort_ids(ids: impl Iterator<Item = u128>) -> Vec<u128> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids
+}
+
+/// Returns the last of the largest ones.
 fn find_largest_cluster(sorted_ids: &[u128]) -> &[u128] {
-    let get_cluster = |start: usize| {
-        let tail = &sorted_ids[start..];
-        &tail[..tail.partition_point(|id| id - tail[0] <= WINDOW_RADIUS)]
-    };
-    (0..sorted_ids.len()).map(get_cluster).max_by_key(|cluster| cluster.len()).unwrap_or_default()
+    let (mut start, mut largest) = (0, &sorted_ids[..0]);
+    for (index, id) in sorted_ids.iter().enumerate() {
+        while id - sorted_ids[start] > WINDOW_RADIUS {
+            start += 1;
+        }
+        if index + 1 - start >= largest.len() {
+            largest = &sorted_ids[start..=index];
+        }
+    }
+    largest
 }
 
 fn create_window(median: u128, radius: u128) -> KeyRange {

@@ -3,7 +3,7 @@
 //! Only a range, a cached filter or a cached page rules an ID out. A section that is not cached rules
 //! out nothing.
 
-use std::ops::RangeInclusive;
+use std::{cell::OnceCell, ops::RangeInclusive};
 
 use mergeledger_types::{BlockNumber, PaymentId};
 
@@ -24,6 +24,8 @@ const MAX_CANDIDATE_COUNT: usize = 512;
 const MAX_PROBES_PER_QUERY: usize = 64;
 /// A short list may use this many probes.
 const MIN_PROBE_LIMIT: usize = 1 << 16;
+/// Probing a run's filter for this many queries costs less than checking their range in its pages.
+const MAX_SHORT_LIST_QUERY_COUNT: usize = 8;
 
 pub(super) struct Screening<'a> {
     files: &'a ShardFiles,
@@ -75,15 +77,18 @@ impl<'a> Screening<'a> {
                 segments.iter().for_each(|segment| self.screen_segment(segment, &mut list));
             }
         }
-        let index_range = list.get_bounds().to_index_range();
-        let runs = view.runs.iter().filter(|run| {
-            run.blocks.intersects_range(&self.blocks)
-                && run.may_have_key_in_range(self.files, index_range)
-        });
-        let runs: Vec<_> = runs.collect();
-        if !runs.is_empty() {
-            let list = list.to_index_queries();
-            runs.iter().for_each(|run| run.collect_possible_positions(&list, &mut self.positions));
+        let (index_range, index_list) = (list.get_bounds().to_index_range(), OnceCell::new());
+        let is_short = list.get_queries().len() <= MAX_SHORT_LIST_QUERY_COUNT;
+        for run in view.runs.iter().filter(|run| run.blocks.intersects_range(&self.blocks)) {
+            let may_have_key = || run.may_have_key_in_range(self.files, index_range);
+            if is_short || may_have_key() {
+                let (list, count) =
+                    (index_list.get_or_init(|| list.to_index_queries()), self.positions.len());
+                run.collect_possible_positions(list, &mut self.positions);
+                if is_short && self.positions.len() > count && !may_have_key() {
+                    self.positions.truncate(count);
+                }
+            }
         }
     }
 

@@ -90,12 +90,13 @@ impl WindowIndex {
                 (newest.get_block(), [0, self.probe_counts[0]]);
         }
         let max_probe_count = PROBES_PER_INSERTION * newest.get_id_count().max(query_count);
+        self.probe_counts[0] += PROBES_PER_BLOCK * blocks.len();
         for block in blocks.iter().rev() {
             if self.probe_counts[0] > max_probe_count {
                 break;
             }
             let is_probed = block.get_id_range().intersects_range(bounds);
-            self.probe_counts[0] += PROBES_PER_BLOCK + if is_probed { query_count } else { 0 };
+            self.probe_counts[0] += if is_probed { query_count } else { 0 };
         }
         if self.probe_counts.iter().any(|&count| count > max_probe_count) {
             self.insert_new_blocks(memory_blocks);
@@ -196,9 +197,13 @@ impl Generation {
         probe_block: &mut impl FnMut(&MemoryBlock, &[Query], QueryOrigin),
     ) -> usize {
         let Some(first) = blocks.first() else { return 0 };
-        let start = self.blocks.partition_point(|&block| block < first.get_block());
+        let precedes_search = |&block: &BlockNumber| block < first.get_block();
+        if self.blocks.last().is_some_and(precedes_search) {
+            return 0;
+        }
+        let start = self.blocks.partition_point(precedes_search);
         let blocks = &blocks[..blocks.len().min(self.blocks.len() - start)];
-        let Some(last) = blocks.last() else { return 0 };
+        let last = &blocks[blocks.len() - 1];
         assert_eq!(
             [first.get_block(), last.get_block()],
             [self.blocks[start], self.blocks[start + blocks.len() - 1]],
