@@ -179,17 +179,20 @@ impl IdCheckResult {
             results[index as usize] = Some(compute_repeat_result(body, record));
         }
         cold_indices.for_each(|index| results[index as usize] = Some(OperationResult::Deferred));
-        match search.attach_parent_states(&mut operations, &mut results) {
-            Ok(loss) => self.error = self.error.take().or(loss),
+        let parents = match search.attach_parent_states(&mut operations, &mut results) {
+            Ok(parents) => parents,
             Err(error) => {
                 self.error.get_or_insert(error);
                 return self.failed_parts.push(part);
             }
-        }
+        };
+        self.error = self.error.take().or(parents.loss);
         if results.iter().any(Option::is_some) {
             return self.split_part(part, &operations, &results);
         }
-        part.replace_operations(&operations);
+        if parents.has_changed_state {
+            part.replace_operations(&operations);
+        }
         part.checked_block = Some(self.block);
         self.new_parts.push(part);
     }

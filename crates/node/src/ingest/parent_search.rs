@@ -33,24 +33,34 @@ pub(super) struct ParentSearch<'a> {
     pub scope: LookupScope,
 }
 
+#[derive(Default)]
+pub(super) struct ParentSearchResult {
+    pub has_changed_state: bool,
+    /// The error of a lost archive object.
+    pub loss: Option<StorageError>,
+}
+
 impl ParentSearch<'_> {
     /// Updates each settlement that has no result. One that can never commit gets a refusal instead,
-    /// and one that needs a wider scope gets `Deferred`. Returns the error of a lost archive object.
+    /// and one that needs a wider scope gets `Deferred`.
     pub fn attach_parent_states(
         &self,
         operations: &mut OperationTable,
         results: &mut [Option<OperationResult>],
-    ) -> Result<Option<StorageError>, StorageError> {
+    ) -> Result<ParentSearchResult, StorageError> {
         let mut settlements = Vec::from_iter((0..results.len()).filter_map(|index| {
             let body = operations.get_body(&operations.get_rows()[index]);
             Some((index, body.get_settlement().filter(|_| results[index].is_none())?))
         }));
         if settlements.is_empty() {
-            return Ok(None);
+            return Ok(ParentSearchResult::default());
         }
         let parents = Vec::from_iter(settlements.iter().map(|(_, it)| it.parent));
         let open_holds = BTreeSet::from_iter((self.source.find_open_holds)(&parents));
         settlements.retain(|(_, settlement)| !open_holds.contains(&settlement.parent));
+        if settlements.is_empty() {
+            return Ok(ParentSearchResult::default());
+        }
 
         let ids = list_parent_lookup_ids(settlements.iter().map(|(_, it)| it.parent));
         let (lookup, loss) = self.scope.find_operations(self.store, &ids, self.blocks.clone())?;
@@ -72,8 +82,9 @@ impl ParentSearch<'_> {
                 }
             }
         }
+        let has_changed_state = !states.is_empty();
         states.into_iter().for_each(|(index, state)| operations.set_parent_state(index, state));
-        Ok(loss)
+        Ok(ParentSearchResult { has_changed_state, loss })
     }
 
     /// Returns `None` if the `parent_state` of `settlement` still holds.
