@@ -12,8 +12,8 @@ const LOG_OPTIONS: LogOptions = LogOptions { name_prefix: "log", segment_bytes: 
 const LOG_NAME: &str = "log-000000000001-0000000000000000.log";
 const LOG_CHECKSUM_SEED: u64 = 1 << 40;
 const OWN_FILES_NAME: &str = "shard-00003-own-files";
-const CHECKPOINT_NAME: &str = "shard-00003-0-8192-82b2c80917b2e6ca.checkpoint";
-const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-1d913a2899abcc18.index";
+const CHECKPOINT_NAME: &str = "shard-00003-0-8192-aee954c4cd3b4d92.checkpoint";
+const INDEX_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-77a6d2097a8b6e01.index";
 const SEGMENT_NAME: &str = "shard-00003-000000000001-000000000001.0-8192-88454ea59a06c5b2.segment";
 const CATALOG_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-462859617a94f86a.catalog";
 const FILTER_NAME: &str = "shard-00003-000000000001-000000000001.0-4096-4cbc421d9408bc9e.filter";
@@ -99,10 +99,10 @@ fn files_have_fixed_bytes() {
         BTreeMap::from_iter(names.iter().map(|name| (name.as_str(), compute_digest(name))));
     let expected = [
         (LOG_NAME, 0xbe46_8f09_0bd6_b5c5),
-        (INDEX_NAME, 0xf0aa_a518_7a17_69de),
+        (INDEX_NAME, 0x799a_71fa_6a5d_ca28),
         (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
-        (CHECKPOINT_NAME, 0x26c7_a67d_d1f6_2269),
-        (OWN_FILES_NAME, 0x1e20_1963_727d_67d8),
+        (CHECKPOINT_NAME, 0xf070_e536_f648_732d),
+        (OWN_FILES_NAME, 0xae08_7916_4e64_e603),
         ("state", 0x91ba_9e95_d0e9_4e9f),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
@@ -118,7 +118,7 @@ fn index_with_the_default_filter_size_has_fixed_bytes() {
     history.flush_blocks(BlockNumber(1)).unwrap();
     let mut paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
     let path = paths.find(|path| path.extension() == Some("index".as_ref())).unwrap();
-    assert_eq!(xxh3_64(&fs::read(path).unwrap()), 0x9ca4_d8d3_819d_c94f);
+    assert_eq!(xxh3_64(&fs::read(path).unwrap()), 0xda26_9ebb_67e3_a79f);
 }
 
 /// Writes the sample files to `path`, and archives their blocks as one object.

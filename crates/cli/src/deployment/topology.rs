@@ -77,7 +77,7 @@ pub struct NodeSpecification {
     /// Cores that the node uses [default: all]
     #[arg(long, value_name = "COUNT")]
     pub worker_count: Option<NonZeroUsize>,
-    /// Memory for the duplicate check; 1 MiB serves about 500,000 random payment IDs
+    /// Memory for the duplicate check; 1 MiB serves about 800,000 random payment IDs
     /// [default: 60% of the memory above 1.5 GiB]
     #[arg(long, value_name = "SIZE")]
     pub history_cache_mib: Option<NonZeroU32>,

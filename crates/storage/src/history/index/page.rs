@@ -124,8 +124,9 @@ mod tests {
         fn index_page_round_trips(values in prop::collection::vec(any::<u128>(), 0..=PAGE_ENTRY_COUNT)) {
             let entries: Vec<IndexEntry> = values.into_iter().map(IndexEntry).collect();
             let bytes = encode_page(&entries);
-            let page = EntryBlock::parse(&bytes).unwrap();
-            prop_assert_eq!(Vec::from_iter(page.iter_entries_from(0)), entries);
+            // This is also a page of disk formats 1 and 2.
+            let [block] = &parse_page(&bytes).unwrap()[..] else { panic!("the page has no slices") };
+            prop_assert_eq!(Vec::from_iter(block.iter_entries_from(0)), entries);
         }
 
         #[test]
