@@ -1,5 +1,6 @@
 //! The result of a block, which a replica produces and ingest turns into replies.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,9 @@ use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::decisions::EntryDecisions;
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId};
+
+/// An operation's index, and its result other than a plain commit.
+type Exception = (u32, OperationResult);
 
 /// What the event loop needs of a block, whether it was executed or applied from effects.
 pub(crate) struct CompletedBlock {
@@ -59,26 +63,42 @@ pub(crate) struct BlockLayout {
 
 impl BlockLayout {
     /// Returns the part of a block's `exceptions` and `skipped_indices` for each entry of `writer`.
+    /// Omits an entry whose part equals that of `previous_exceptions`.
     pub fn select_entries(
         &self,
         writer: NodeId,
-        exceptions: &[(u32, OperationResult)],
+        (exceptions, previous_exceptions): (&[Exception], Option<&[Exception]>),
         skipped_indices: &[u32],
     ) -> Vec<EntryDecisions> {
         let ids = self.ranges.iter().flat_map(StreamRange::iter_entry_ids);
-        let find_index = |offset| exceptions.partition_point(|exception| exception.0 < offset);
         let find_skipped = |offset| skipped_indices.partition_point(|&index| index < offset);
         let create_entry = |(index, id)| {
             let start: u32 = self.entry_offsets[index];
             let end = self.entry_offsets.get(index + 1).copied().unwrap_or(u32::MAX);
-            let exceptions = exceptions[find_index(start)..find_index(end)].iter();
-            let skipped = &skipped_indices[find_skipped(start)..find_skipped(end)];
-            EntryDecisions {
-                id,
-                exceptions: exceptions.map(|&(index, result)| (index - start, result)).collect(),
-                skipped_indices: skipped.iter().map(|index| index - start).collect(),
+            let exceptions = slice_exceptions(exceptions, start..end);
+            if previous_exceptions.is_some_and(|it| slice_exceptions(it, start..end) == exceptions)
+            {
+                return None;
             }
+            let skipped = &skipped_indices[find_skipped(start)..find_skipped(end)];
+            Some(EntryDecisions {
+                id,
+                exceptions: exceptions
+                    .iter()
+                    .map(|&(index, result)| (index - start, result))
+                    .collect(),
+                skipped_indices: skipped.iter().map(|index| index - start).collect(),
+            })
         };
-        ids.enumerate().filter(|(_, id)| id.stream.writer == writer).map(create_entry).collect()
+        ids.enumerate()
+            .filter(|(_, id)| id.stream.writer == writer)
+            .filter_map(create_entry)
+            .collect()
     }
+}
+
+/// Returns those of the sorted `exceptions` whose index is in `indices`.
+pub(crate) fn slice_exceptions(exceptions: &[Exception], indices: Range<u32>) -> &[Exception] {
+    let find_position = |index| exceptions.partition_point(|exception| exception.0 < index);
+    &exceptions[find_position(indices.start)..find_position(indices.end)]
 }

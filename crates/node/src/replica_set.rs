@@ -2,6 +2,8 @@
 //!
 //! One job takes every ready shard through a round, which makes one frame per peer per round.
 
+mod table;
+
 use std::collections::BTreeMap;
 
 use mergeledger_protocol::flow::{LagState, NodeProgress};
@@ -9,6 +11,7 @@ use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{ScrubStep, ShardStore};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, ShardId};
 
+use self::table::ReplicaTable;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::ingest::{ColdJobUsage, Intake};
@@ -21,7 +24,7 @@ use crate::scrub::Scrub;
 const QUERY_JOB_COST: usize = 1 << 15;
 
 pub(crate) struct ReplicaSet {
-    replicas: BTreeMap<ShardId, Replica>,
+    replicas: ReplicaTable,
     /// What was on disk at the start, until the first configuration says which shards remain.
     recovered_logs: BTreeMap<ShardId, ShardLog>,
     /// Where the next job of each lane with a budget starts, so that each shard gets its turn.
@@ -37,7 +40,7 @@ pub(crate) struct ReplicaSet {
 impl ReplicaSet {
     pub fn new(recovered_logs: BTreeMap<ShardId, ShardLog>, scrub: Scrub) -> Self {
         Self {
-            replicas: BTreeMap::new(),
+            replicas: ReplicaTable::default(),
             recovered_logs,
             next_shards: BTreeMap::new(),
             waiting_shards: Vec::new(),
@@ -48,37 +51,39 @@ impl ReplicaSet {
     }
 
     pub fn handle_feed_update(&mut self, update: &FeedUpdate, context: &mut Context) {
-        self.replicas.retain(|_, replica| !replica.is_removed());
+        self.replicas.drop_removed_replicas();
         for shard in update.config.get_shard_count().iter_shards() {
             let recovered_log = self.recovered_logs.remove(&shard);
             let is_held = update.config.get_placement(shard).has_holder(context.node);
             if is_held || recovered_log.is_some() {
-                (self.replicas.entry(shard)).or_insert_with(|| {
+                self.replicas.insert_if_absent(shard, || {
                     Replica::new(shard, recovered_log.unwrap_or_default(), context)
                 });
             }
         }
-        for replica in self.replicas.values_mut() {
+        for replica in self.replicas.iter_mut() {
             replica.handle_feed_update(update, context);
         }
     }
 
     pub fn find_replica(&mut self, shard: ShardId) -> Option<&mut Replica> {
-        self.replicas.get_mut(&shard)
+        self.replicas.find_replica_mut(shard)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
-        self.replicas.values()
+        self.replicas.get_replicas().iter()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.replicas.values_mut()
+        self.replicas.iter_mut()
     }
 
     /// Returns the history of each replica that votes and is not behind.
     pub fn collect_current_stores(&self, context: &Context) -> BTreeMap<ShardId, &ShardStore> {
-        (self.replicas.iter())
-            .filter_map(|(&shard, replica)| Some((shard, replica.get_current_store(context)?)))
+        self.iter()
+            .filter_map(|replica| {
+                Some((replica.get_shard_id(), replica.get_current_store(context)?))
+            })
             .collect()
     }
 
@@ -126,14 +131,17 @@ impl ReplicaSet {
         block: BlockNumber,
         context: &Context,
     ) -> bool {
-        self.replicas.get(&shard).is_some_and(|replica| replica.is_block_in_window(block, context))
+        self.replicas
+            .find_replica(shard)
+            .is_some_and(|replica| replica.is_block_in_window(block, context))
     }
 
     pub fn append_batches(&mut self, context: &mut Context) {
         self.append_waiting_batches(context);
-        for (shard, replica) in &mut self.replicas {
-            if !self.waiting_shards.contains(shard) && replica.append_batches(context) {
-                self.waiting_shards.push(*shard);
+        for replica in self.replicas.iter_mut() {
+            let shard = replica.get_shard_id();
+            if !self.waiting_shards.contains(&shard) && replica.append_batches(context) {
+                self.waiting_shards.push(shard);
             }
             replica.send_ping_and_digest(context);
         }
@@ -143,7 +151,7 @@ impl ReplicaSet {
     pub fn append_waiting_batches(&mut self, context: &mut Context) {
         let mut served_shards = Vec::new();
         self.waiting_shards.retain(|shard| {
-            let Some(replica) = self.replicas.get_mut(shard) else { return false };
+            let Some(replica) = self.replicas.find_replica_mut(*shard) else { return false };
             let part_count = replica.get_intake().count_queued_parts();
             let is_waiting = replica.append_batches(context);
             let is_served = replica.get_intake().count_queued_parts() < part_count;
@@ -155,16 +163,24 @@ impl ReplicaSet {
 
     pub fn request_missing_data(&mut self, context: &mut Context) {
         let byte_limit = self.get_catch_up_share(context);
+        let (mut is_any_copying, mut transfer_count) = (false, 0);
+        for index in 0..self.replicas.len() {
+            let readiness = self.replicas.get_readiness(index, context);
+            is_any_copying |= readiness.is_copying_blocks;
+            transfer_count += usize::from(readiness.is_receiving_snapshot);
+        }
         // A replica that copies a block produces no messages for it. If the others went on executing,
         // they would wait for a bypass in every round, and fall behind in turn.
-        if self.iter().any(Replica::is_copying_blocks) {
+        if is_any_copying {
             self.iter_mut().for_each(Replica::start_copying_blocks);
         }
-        let transfer_count = self.iter().filter(|replica| replica.is_receiving_snapshot()).count();
         let mut free_transfer_count =
             context.limits.max_snapshot_transfer_count.saturating_sub(transfer_count);
-        for replica in self.iter_mut() {
-            replica.request_missing_data(byte_limit, &mut free_transfer_count, context);
+        for index in 0..self.replicas.len() {
+            if self.replicas.get_readiness(index, context).may_lack_data {
+                let replica = self.replicas.get_replica_mut(index);
+                replica.request_missing_data(byte_limit, &mut free_transfer_count, context);
+            }
         }
     }
 
@@ -178,49 +194,49 @@ impl ReplicaSet {
     ) -> Vec<ReplicaTask> {
         let byte_limit = self.get_catch_up_share(context);
         let mut cost_budget = QUERY_JOB_COST;
-        let replicas = self.replicas.values_mut();
         match lane {
-            Lane::Compute if !context.log.is_blocked() => replicas
-                .filter_map(|replica| replica.create_compute_task(exchange, context))
-                .collect(),
-            Lane::Demand if !context.log.is_blocked() => {
-                replicas.filter_map(|replica| replica.create_demand_task(context)).collect()
-            }
-            Lane::IdCheck => {
-                replicas.filter_map(|replica| replica.create_id_check_task(context)).collect()
-            }
-            Lane::ColdIdCheck => {
-                let mut usage = ColdJobUsage::new();
-                self.create_tasks_in_turn(lane, |replica| {
-                    [replica.create_cold_id_check_task(&mut usage, context), None]
+            Lane::Compute if !context.log.is_blocked() => {
+                self.create_ready_tasks(lane, 0, context, |replica, context| {
+                    replica.create_compute_task(exchange, context)
                 })
             }
-            Lane::Query => self.create_tasks_in_turn(lane, |replica| {
-                [
-                    replica.create_entry_task(context),
-                    replica.create_query_task(lane, &mut cost_budget, context),
-                ]
+            Lane::Demand if !context.log.is_blocked() => {
+                self.create_ready_tasks(lane, 0, context, |it, context| {
+                    it.create_demand_task(context)
+                })
+            }
+            Lane::IdCheck => self.create_ready_tasks(lane, 0, context, |it, context| {
+                it.create_id_check_task(context)
             }),
-            Lane::HistoryQuery => self.create_tasks_in_turn(lane, |replica| {
-                [
-                    replica.create_query_task(lane, &mut cost_budget, context),
-                    replica.create_cross_check_task(),
-                ]
+            Lane::ColdIdCheck => {
+                let mut usage = ColdJobUsage::new();
+                self.create_tasks_in_turn(lane, context, |replica, context| {
+                    replica.create_cold_id_check_task(&mut usage, context)
+                })
+            }
+            Lane::Query => self.create_tasks_in_turn(lane, context, |replica, context| {
+                let task = replica.create_entry_task(context).into_iter();
+                task.chain(replica.create_query_task(lane, &mut cost_budget, context))
+            }),
+            Lane::HistoryQuery => self.create_tasks_in_turn(lane, context, |replica, context| {
+                let task = replica.create_query_task(lane, &mut cost_budget, context).into_iter();
+                task.chain(replica.create_cross_check_task())
             }),
             Lane::ArchiveRead => Vec::from_iter(self.create_archive_read_task(context)),
             Lane::Transfer => {
                 // The links may not take all answers, so the oldest requests come first.
-                let find_request_time = |it: &&mut Replica| it.find_transfer_request_time();
-                let mut replicas =
-                    Vec::from_iter(replicas.filter(|it| find_request_time(it).is_some()));
-                replicas.sort_by_key(find_request_time);
-                replicas.into_iter().filter_map(|it| it.create_transfer_task(context)).collect()
+                let mut indices = self.list_ready_indices(lane, context);
+                let replicas = &mut self.replicas;
+                indices.sort_by_key(|&index| {
+                    replicas.get_replicas()[index].find_transfer_request_time()
+                });
+                let create_task =
+                    |index| replicas.get_replica_mut(index).create_transfer_task(context);
+                indices.into_iter().filter_map(create_task).collect()
             }
-            Lane::Recovery => replicas
-                .filter_map(|replica| {
-                    replica.create_recovery_task(byte_limit, archive_lineage, context)
-                })
-                .collect(),
+            Lane::Recovery => self.create_ready_tasks(lane, 0, context, |replica, context| {
+                replica.create_recovery_task(byte_limit, archive_lineage, context)
+            }),
             Lane::Background => {
                 let mut tasks = self.create_background_tasks(context);
                 tasks.extend(self.create_scrub_task(context));
@@ -245,8 +261,11 @@ impl ReplicaSet {
     /// The replicas' ID checks and queries take turns.
     fn create_archive_read_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let last_queue = self.last_archive_read_queue;
+        let indices = self.list_ready_indices(Lane::ArchiveRead, context);
         for is_later in [true, false] {
-            for (&shard, replica) in &mut self.replicas {
+            for &index in &indices {
+                let replica = self.replicas.get_replica_mut(index);
+                let shard = replica.get_shard_id();
                 for is_query in [false, true] {
                     let task = match is_query {
                         _ if ((shard, is_query) > last_queue) != is_later => None,
@@ -280,12 +299,16 @@ impl ReplicaSet {
     /// The scrub waits for a replica that is recovering, so a restart makes it skip no shard.
     fn create_scrub_task(&mut self, context: &mut Context) -> Option<ReplicaTask> {
         let first_shard = self.scrub.get_due_shard(context.now)?;
-        let stores = self.replicas.values().filter_map(Replica::get_store);
+        let stores = self.replicas.get_replicas().iter().filter_map(Replica::get_store);
         self.scrub.update_rate(stores, context.feed.config.block_interval);
-        if let Some((_, replica)) = self.replicas.range_mut(first_shard..).next() {
-            return replica.create_scrub_task(&mut self.scrub, context);
+        let index = self.replicas.count_replicas_before(first_shard);
+        if index < self.replicas.len() {
+            return self
+                .replicas
+                .get_replica_for_task(index)
+                .create_scrub_task(&mut self.scrub, context);
         }
-        if !self.replicas.is_empty() {
+        if index > 0 {
             self.scrub.finish_pass(context.now);
             context.counters.scrub_pass_count += 1;
         }
@@ -293,22 +316,51 @@ impl ReplicaSet {
     }
 
     /// Starts after the shard that had the first task of the lane's last job.
-    fn create_tasks_in_turn(
+    fn create_tasks_in_turn<Tasks: IntoIterator<Item = ReplicaTask>>(
         &mut self,
         lane: Lane,
-        mut create_tasks: impl FnMut(&mut Replica) -> [Option<ReplicaTask>; 2],
+        context: &mut Context,
+        create_tasks: impl FnMut(&mut Replica, &mut Context) -> Tasks,
+    ) -> Vec<ReplicaTask> {
+        let next_shard = self.next_shards.get(&lane).copied().unwrap_or_default();
+        let first_index = self.replicas.count_replicas_before(next_shard);
+        let tasks = self.create_ready_tasks(lane, first_index, context, create_tasks);
+        if let Some(first) = tasks.first() {
+            self.next_shards.insert(lane, ShardId(first.shard.0 + 1));
+        }
+        tasks
+    }
+
+    /// Visits the replicas that are ready for `lane`, cyclically from `first_index`.
+    fn create_ready_tasks<Tasks: IntoIterator<Item = ReplicaTask>>(
+        &mut self,
+        lane: Lane,
+        first_index: usize,
+        context: &mut Context,
+        mut create_tasks: impl FnMut(&mut Replica, &mut Context) -> Tasks,
     ) -> Vec<ReplicaTask> {
         let mut tasks = Vec::new();
-        let next_shard = self.next_shards.entry(lane).or_default();
-        for range in [*next_shard..ShardId(u16::MAX), ShardId(0)..*next_shard] {
-            for (&shard, replica) in self.replicas.range_mut(range) {
-                if tasks.is_empty() {
-                    *next_shard = ShardId(shard.0 + 1);
-                }
-                tasks.extend(create_tasks(replica).into_iter().flatten());
+        for index in (first_index..self.replicas.len()).chain(0..first_index) {
+            let is_ready = self.replicas.get_readiness(index, context).has_lane(lane);
+            let replica = self.replicas.get_replica_for_task(index);
+            if is_ready {
+                tasks.extend(create_tasks(replica, context));
+            } else {
+                debug_assert!(
+                    create_tasks(replica, context).into_iter().next().is_none(),
+                    "the readiness of shard {} omits lane {lane:?}",
+                    replica.get_shard_id()
+                );
             }
         }
         tasks
+    }
+
+    fn list_ready_indices(&mut self, lane: Lane, context: &Context) -> Vec<usize> {
+        let indices = 0..self.replicas.len();
+        indices
+            .filter(|&index| self.replicas.get_readiness(index, context).has_lane(lane))
+            .collect()
     }
 
     /// All replicas catch up at once with equal shares, so that they reach the watermark together.

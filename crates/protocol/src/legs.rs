@@ -14,6 +14,7 @@
 use std::hint::select_unpredictable;
 
 use mergeledger_types::{AccountId, AssetId, Leg};
+use smallvec::SmallVec;
 
 use crate::DecodeError;
 use crate::packed::{PackedColumn, encode_packed};
@@ -21,6 +22,11 @@ use crate::varint::{MAX_VARINT_BYTES, decode_varint, push_varint, write_varint};
 
 const HASH_SLOTS_PER_LEG: usize = 8;
 const MAX_HASH_SLOT_COUNT: usize = 1 << 13;
+
+/// At a low rate or with short blocks, most batches have so few legs, and decode without allocation.
+const INLINE_LEG_COUNT: usize = 8;
+
+pub(crate) type DecodedLegs = SmallVec<[Leg; INLINE_LEG_COUNT]>;
 
 /// Appends `legs`. The reader must know their number.
 pub(crate) fn encode_legs(legs: &[Leg], output: &mut Vec<u8>) {
@@ -84,7 +90,7 @@ impl AccountList {
 ///
 /// No leg depends on a byte outside its column, so a batch that was validated alone decodes equally
 /// when another one follows it.
-pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<Vec<Leg>, DecodeError> {
+pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<DecodedLegs, DecodeError> {
     let listed_count = decode_varint(input)? as usize;
     if listed_count > 2 * leg_count || leg_count > input.len() {
         return Err(DecodeError::from_value(
@@ -95,7 +101,9 @@ pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<Vec<Leg
     }
     let assets = PackedColumn::decode(input, leg_count)?;
     let flags = PackedColumn::decode(input, leg_count)?;
-    let accounts = decode_accounts(input, listed_count, 2 * leg_count)?;
+    let mut accounts = SmallVec::<[u64; 2 * INLINE_LEG_COUNT]>::from_elem(0, 2 * leg_count);
+    let accounts = &mut accounts[..];
+    decode_accounts(input, listed_count, accounts)?;
     let (mut listed_index, mut account_count) = (0, 0);
     let mut read_account = |flag: u64| {
         let reference_index = listed_count + account_count - listed_index;
@@ -110,7 +118,7 @@ pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<Vec<Leg
         amount: 0,
         asset,
     };
-    let mut legs: Vec<Leg> = flags.iter_values().map(read_leg).collect();
+    let mut legs: DecodedLegs = flags.iter_values().map(read_leg).collect();
     if listed_index != listed_count {
         return Err(DecodeError::from_value(
             "account count of the leg flags",
@@ -124,27 +132,26 @@ pub(crate) fn decode_legs(input: &mut &[u8], leg_count: usize) -> Result<Vec<Leg
         }
     }
     let mut amounts = *input;
-    for leg in &mut legs {
+    for leg in legs.iter_mut() {
         leg.amount = decode_varint(&mut amounts)?;
     }
     *input = amounts;
     Ok(legs)
 }
 
-/// Returns the listed accounts, and then the account of each reference.
+/// Fills `accounts` with the listed accounts, and then the account of each reference.
 fn decode_accounts(
     input: &mut &[u8],
     listed_count: usize,
-    account_count: usize,
-) -> Result<Vec<u64>, DecodeError> {
-    let mut accounts = Vec::with_capacity(account_count);
-    accounts.extend(PackedColumn::decode(input, listed_count)?.iter_values());
-    accounts.extend(PackedColumn::decode(input, account_count - listed_count)?.iter_values());
+    accounts: &mut [u64],
+) -> Result<(), DecodeError> {
     let (listed, references) = accounts.split_at_mut(listed_count);
-    for reference in references {
-        *reference = *(listed.get(*reference as usize)).ok_or_else(|| {
-            DecodeError::from_value("account reference", *reference, 0..listed_count)
-        })?;
+    let values = PackedColumn::decode(input, listed_count)?;
+    listed.iter_mut().zip(values.iter_values()).for_each(|(account, value)| *account = value);
+    let indices = PackedColumn::decode(input, references.len())?;
+    for (account, index) in references.iter_mut().zip(indices.iter_values()) {
+        *account = *(listed.get(index as usize))
+            .ok_or_else(|| DecodeError::from_value("account reference", index, 0..listed_count))?;
     }
-    Ok(accounts)
+    Ok(())
 }

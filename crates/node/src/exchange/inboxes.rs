@@ -12,8 +12,12 @@ use super::get_first_round;
 
 #[derive(Default)]
 pub(super) struct Inboxes {
-    inboxes: BTreeMap<(RoundId, ShardId), PartialInbox>,
+    rounds: BTreeMap<RoundId, RoundInboxes>,
 }
+
+/// Sorted by destination. A taken inbox is `None`.
+#[derive(Default)]
+struct RoundInboxes(Vec<(ShardId, Option<PartialInbox>)>);
 
 struct PartialInbox {
     messages: Inbox,
@@ -30,37 +34,54 @@ impl Inboxes {
         is_needed: impl Fn(ShardId, BlockNumber) -> bool,
     ) {
         let round = bundle.round;
-        let mut inboxes: Vec<Option<PartialInbox>> = (bundle.destinations.iter())
-            .map(|&destination| {
-                let inbox = self.inboxes.remove(&(round, destination));
-                is_needed(destination, round.block)
-                    .then(|| inbox.unwrap_or_else(|| PartialInbox::new(shard_count)))
-            })
-            .collect();
+        let inboxes = self.rounds.entry(round).or_default();
+        let mut has_needed_destination = false;
+        for &destination in &bundle.destinations {
+            let index = inboxes.find_index(destination).unwrap_or_else(|index| {
+                inboxes.0.insert(index, (destination, None));
+                index
+            });
+            let inbox = &mut inboxes.0[index].1;
+            if is_needed(destination, round.block) {
+                inbox.get_or_insert_with(|| PartialInbox::new(shard_count));
+                has_needed_destination = true;
+            } else {
+                *inbox = None;
+            }
+        }
+        if !has_needed_destination {
+            if inboxes.is_empty() {
+                self.rounds.remove(&round);
+            }
+            return;
+        }
+        let find_index = |&shard| inboxes.find_index(shard).expect("every destination is inserted");
+        let indices = Vec::from_iter(bundle.destinations.iter().map(find_index));
         for (source_index, destination_index, message) in unpack_bundle(bundle) {
             let source = bundle.sources[source_index];
-            if let Some(inbox) = &mut inboxes[destination_index]
+            if let Some(inbox) = &mut inboxes.0[indices[destination_index]].1
                 && !inbox.is_covered[source.to_index()]
             {
                 inbox.messages.insert_message(source, &bundle.payload, message);
             }
         }
-        for (&destination, inbox) in bundle.destinations.iter().zip(inboxes) {
-            let Some(mut inbox) = inbox else { continue };
+        for index in indices {
+            let Some(inbox) = &mut inboxes.0[index].1 else { continue };
             for source in &bundle.sources {
                 let was_covered = std::mem::replace(&mut inbox.is_covered[source.to_index()], true);
                 inbox.missing_count -= usize::from(!was_covered);
             }
-            self.inboxes.insert((round, destination), inbox);
         }
     }
 
     pub fn take_inbox(&mut self, destination: ShardId, round: RoundId) -> Option<Inbox> {
-        let key = (round, destination);
-        if self.inboxes.get(&key)?.missing_count > 0 {
-            return None;
+        let inboxes = self.rounds.get_mut(&round)?;
+        let index = inboxes.find_index(destination).ok()?;
+        let inbox = inboxes.0[index].1.take_if(|inbox| inbox.missing_count == 0)?;
+        if inboxes.is_empty() {
+            self.rounds.remove(&round);
         }
-        self.inboxes.remove(&key).map(|inbox| inbox.messages)
+        Some(inbox.messages)
     }
 
     pub fn iter_missing_sources(
@@ -69,14 +90,26 @@ impl Inboxes {
         round: RoundId,
         shard_count: ShardCount,
     ) -> impl Iterator<Item = ShardId> {
-        let inbox = self.inboxes.get(&(round, destination));
+        let inbox = (self.rounds.get(&round))
+            .and_then(|inboxes| inboxes.0[inboxes.find_index(destination).ok()?].1.as_ref());
         shard_count
             .iter_shards()
             .filter(move |source| inbox.is_none_or(|inbox| !inbox.is_covered[source.to_index()]))
     }
 
     pub fn discard_blocks_before(&mut self, block: BlockNumber) {
-        self.inboxes = self.inboxes.split_off(&(get_first_round(block), ShardId(0)));
+        self.rounds = self.rounds.split_off(&get_first_round(block));
+    }
+}
+
+impl RoundInboxes {
+    /// Inboxes are taken in ascending order, so the last one usually decides.
+    fn is_empty(&self) -> bool {
+        self.0.iter().rev().all(|(_, inbox)| inbox.is_none())
+    }
+
+    fn find_index(&self, destination: ShardId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&destination, |entry| entry.0)
     }
 }
 

@@ -80,6 +80,10 @@ impl ArchiveQueue {
         rejected_parts
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
     /// Returns the parts of the next task, if there are any.
     pub fn take_task_parts(&mut self) -> Option<Vec<BatchPart>> {
         let ids = self.parts.iter().flat_map(|(_, part)| part.ids.iter().copied());

@@ -74,6 +74,10 @@ impl Intake {
         self.is_cold_check_running || !self.cold_queues.is_empty()
     }
 
+    pub fn has_archive_parts(&self) -> bool {
+        !self.archive_queue.is_empty()
+    }
+
     pub fn queue_parts(&mut self, parts: impl IntoIterator<Item = BatchPart>) {
         self.queued.extend(parts);
     }
@@ -92,7 +96,7 @@ impl Intake {
             return None;
         }
         let is_unchecked = |part: &mut BatchPart| part.checked_block < Some(block);
-        let parts: Vec<_> = self.queued.extract_if(.., is_unchecked).collect();
+        let parts = self.take_queued_parts(is_unchecked);
         let cost = parts.iter().map(BatchPart::get_outstanding_cost).sum();
         self.checking_cost = (!parts.is_empty()).then_some(cost);
         self.check_start_block = context.feed.last_block;
@@ -189,7 +193,17 @@ impl Intake {
             byte_count += if is_taken { part.bytes.len() } else { 0 };
             is_taken
         };
-        self.queued.extract_if(.., is_taken).collect()
+        self.take_queued_parts(is_taken)
+    }
+
+    /// Most calls take all parts, so the result has room for them.
+    fn take_queued_parts(
+        &mut self,
+        is_taken: impl FnMut(&mut BatchPart) -> bool,
+    ) -> Vec<BatchPart> {
+        let mut parts = Vec::with_capacity(self.queued.len());
+        parts.extend(self.queued.extract_if(.., is_taken));
+        parts
     }
 
     /// Returns all parts but those of a running check.

@@ -23,7 +23,7 @@ pub(crate) use legacy_read::collect_stated_states;
 pub use legacy_read::{LegacyRead, LegacyStates};
 pub(crate) use load_meter::LoadMeter;
 pub(crate) use parent_search::{ParentSource, may_have_legacy_settlements};
-pub(crate) use replies::Replies;
+pub(crate) use replies::{AgreedDecisions, Replies, accept_all_decisions};
 pub(crate) use schedule::{Flush, FlushSchedule};
 pub(crate) use sibling_decisions::{SiblingDecisions, send_decisions};
 pub(crate) use stream_writer::StreamWriter;

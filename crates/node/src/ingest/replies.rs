@@ -10,12 +10,13 @@ use std::mem;
 use bytes::Bytes;
 use mergeledger_protocol::client::{OperationResult, Rejection, Response};
 use mergeledger_protocol::cut::StreamRange;
-use mergeledger_protocol::decisions::{DecisionStage, Decisions};
+use mergeledger_protocol::decisions::{DecisionStage, Decisions, EntryDecisions};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::EntryId;
 use mergeledger_types::{BlockNumber, Outcome, PaymentId};
 
 use super::batch_part::BatchPart;
+use crate::completed_block::slice_exceptions;
 use crate::context::Context;
 use crate::counters::count_outcome;
 use crate::outgoing::ReplyAddress;
@@ -33,6 +34,21 @@ pub(crate) struct Replies {
     deferred: BTreeMap<PaymentId, Vec<Waiter>>,
 }
 
+/// The decisions that may reach clients, each entry's with the stage that is established for it.
+pub(crate) struct AgreedDecisions<'a, Entries> {
+    pub block: BlockNumber,
+    pub entries: Entries,
+    pub resolved: &'a [(PaymentId, Outcome)],
+}
+
+/// For `decisions` that are verified, or that need no second execution.
+pub(crate) fn accept_all_decisions(
+    decisions: &Decisions,
+) -> AgreedDecisions<'_, impl Iterator<Item = (&EntryDecisions, DecisionStage)>> {
+    let entries = decisions.entries.iter().map(|entry| (entry, decisions.stage));
+    AgreedDecisions { block: decisions.block, entries, resolved: &decisions.resolved }
+}
+
 /// An operation that waits for the result of its deferred ID.
 struct Waiter {
     address: ReplyAddress,
@@ -47,11 +63,17 @@ struct AppendedEntry {
     append_block: BlockNumber,
     /// Stays false if the feed omitted the cut.
     is_cut: bool,
+    /// The outstanding cost of `parts` before their first response.
+    cost: u64,
     /// For each part that its block has answered, the indices that have no outcome yet.
     pending_indices: Vec<Vec<u32>>,
 }
 
 impl AppendedEntry {
+    fn has_unanswered_operations(&self) -> bool {
+        self.pending_indices.is_empty() || !self.pending_indices.iter().all(Vec::is_empty)
+    }
+
     /// Answers each part that has had no response, or that has a new outcome.
     fn answer_parts(
         &mut self,
@@ -61,7 +83,7 @@ impl AppendedEntry {
         context: &mut Context,
     ) {
         self.is_cut = true;
-        let find_index = |offset| exceptions.partition_point(|entry| entry.0 < offset);
+        self.pending_indices.reserve_exact(self.parts.len() - self.pending_indices.len());
         let mut end = 0;
         for (part_index, part) in self.parts.iter_mut().enumerate() {
             let start = end;
@@ -70,7 +92,7 @@ impl AppendedEntry {
             if answered.as_ref().is_some_and(|indices| indices.is_empty()) {
                 continue;
             }
-            let exceptions = exceptions[find_index(start)..find_index(end)].iter();
+            let exceptions = slice_exceptions(exceptions, start..end).iter();
             let exceptions =
                 Vec::from_iter(exceptions.map(|&(index, result)| (index - start, result)));
             if let Some(indices) = answered {
@@ -105,16 +127,12 @@ impl AppendedEntry {
 
 impl Replies {
     pub fn get_uncut_cost(&self) -> u64 {
-        let parts =
-            self.appended.values().filter(|entry| !entry.is_cut).flat_map(|entry| &entry.parts);
-        parts.map(BatchPart::get_outstanding_cost).sum()
+        self.appended.values().filter(|entry| !entry.is_cut).map(|entry| entry.cost).sum()
     }
 
     /// Returns whether an entry that is in a cut has an operation without a result.
     pub fn awaits_decisions(&self) -> bool {
-        self.appended.values().any(|AppendedEntry { is_cut, pending_indices, .. }| {
-            *is_cut && (pending_indices.is_empty() || !pending_indices.iter().all(Vec::is_empty))
-        })
+        self.appended.values().any(|entry| entry.is_cut && entry.has_unanswered_operations())
     }
 
     /// Concatenates the checked `parts`, and has `append_entry` make them stream entries.
@@ -125,20 +143,32 @@ impl Replies {
         mut append_entry: impl FnMut(Bytes) -> EntryId,
     ) {
         parts.sort_by_key(|part| part.checked_block);
-        let mut remaining = parts.into_iter().peekable();
-        while let Some(first) = remaining.peek() {
+        while let Some(first) = parts.first() {
             let checked_block = first.checked_block.expect("an appended part is checked");
-            let (mut parts, mut byte_count) = (Vec::new(), 0);
-            while let Some(part) = remaining.next_if(|part| {
-                byte_count < TARGET_ENTRY_BYTES && part.checked_block == Some(checked_block)
-            }) {
+            let (mut batches, mut byte_count, mut cost) = (Vec::with_capacity(parts.len()), 0, 0);
+            for part in &parts {
+                if byte_count >= TARGET_ENTRY_BYTES || part.checked_block != Some(checked_block) {
+                    break;
+                }
                 byte_count += part.bytes.len();
-                parts.push(part);
+                cost += part.get_outstanding_cost();
+                batches.push(&part.bytes[..]);
             }
-            let batches = Vec::from_iter(parts.iter().map(|part| &part.bytes[..]));
+            let (payload, part_count) =
+                (EntryPayload::encode(checked_block, &batches), batches.len());
+            let parts = match part_count == parts.len() {
+                true => mem::take(&mut parts),
+                false => parts.drain(..part_count).collect(),
+            };
             self.appended.insert(
-                append_entry(EntryPayload::encode(checked_block, &batches).into()),
-                AppendedEntry { parts, append_block, is_cut: false, pending_indices: Vec::new() },
+                append_entry(payload.into()),
+                AppendedEntry {
+                    parts,
+                    append_block,
+                    is_cut: false,
+                    cost,
+                    pending_indices: Vec::new(),
+                },
             );
         }
     }
@@ -188,21 +218,25 @@ impl Replies {
         self.appended.contains_key(&id)
     }
 
+    pub fn has_unanswered_operations(&self, id: EntryId) -> bool {
+        self.appended.get(&id).is_some_and(AppendedEntry::has_unanswered_operations)
+    }
+
     pub fn is_deferred(&self, id: PaymentId) -> bool {
         self.deferred.contains_key(&id)
     }
 
     /// Sends the new results, and returns the parts that the block skipped. Operations that it deferred
     /// then wait by ID. Decisions may repeat, and those of siblings come in any order.
-    pub fn apply_decisions(
+    pub fn apply_decisions<'a>(
         &mut self,
-        decisions: &Decisions,
+        decisions: AgreedDecisions<'_, impl Iterator<Item = (&'a EntryDecisions, DecisionStage)>>,
         is_from_sibling: bool,
         context: &mut Context,
     ) -> Vec<BatchPart> {
-        self.answer_resolved(&decisions.resolved, is_from_sibling, context);
+        self.answer_resolved(decisions.resolved, is_from_sibling, context);
         let mut skipped_parts = Vec::new();
-        for decided in &decisions.entries {
+        for (decided, stage) in decisions.entries {
             let Entry::Occupied(mut entry) = self.appended.entry(decided.id) else { continue };
             entry.get_mut().answer_parts(
                 decisions.block,
@@ -210,7 +244,7 @@ impl Replies {
                 is_from_sibling,
                 context,
             );
-            if decisions.stage != DecisionStage::Finished {
+            if stage != DecisionStage::Finished {
                 continue;
             }
             let is_skipped = !decided.skipped_indices.is_empty();

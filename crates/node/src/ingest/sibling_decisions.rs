@@ -11,27 +11,19 @@ use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::decisions::{DecisionStage, Decisions, EntryDecisions};
 use mergeledger_protocol::peer::ReplicaMessage;
 
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId, ShardId};
 
 use crate::context::Context;
 
 /// Sends each sibling what `select_decisions` returns for it, unless that tells it nothing.
 pub(crate) fn send_decisions(
     shard: ShardId,
-
     select_decisions: impl Fn(NodeId) -> Decisions,
     context: &mut Context,
 ) {
     let config = &context.feed.config;
     for &sibling in config.get_placement(shard).replicas.iter().filter(|&&it| it != context.node) {
-        let mut decisions = select_decisions(sibling);
-        if decisions.stage == DecisionStage::Finished {
-            // The last grant round has sent all outcomes.
-            decisions.resolved.clear();
-            decisions.entries.retain(|entry| {
-                entry.exceptions.iter().any(|(_, result)| *result == OperationResult::Deferred)
-            });
-        }
+        let decisions = select_decisions(sibling);
         if !decisions.entries.is_empty() || !decisions.resolved.is_empty() {
             context.outgoing.send_to_sibling(sibling, shard, ReplicaMessage::Decisions(decisions));
         }
@@ -45,22 +37,41 @@ pub(crate) struct SiblingDecisions {
 }
 
 impl SiblingDecisions {
-    /// Returns what `decisions` of `replica` have in common with each earlier copy of another replica.
-    pub fn list_common_decisions(&self, replica: NodeId, decisions: &Decisions) -> Vec<Decisions> {
-        let select_common = |(_, other): &(NodeId, Decisions)| {
-            let outcomes = BTreeMap::from_iter(other.resolved.iter().copied());
-            let entries = decisions.entries.iter().filter(|entry| other.entries.contains(entry));
-            let resolved = (decisions.resolved.iter())
-                .filter(|(id, outcome)| outcomes.get(id) == Some(outcome));
-            Decisions {
-                block: decisions.block,
-                stage: decisions.stage.min(other.stage),
-                entries: entries.cloned().collect(),
-                resolved: resolved.copied().collect(),
-            }
-        };
-        let copies = self.blocks.get(&decisions.block).into_iter().flatten();
-        copies.filter(|(other, _)| *other != replica).map(select_common).collect()
+    /// Returns the latest stage that both `stage` of `replica` and an equal copy of `entry` from
+    /// another replica have reached.
+    pub fn find_agreed_stage(
+        &self,
+        (replica, block): (NodeId, BlockNumber),
+        entry: &EntryDecisions,
+        stage: DecisionStage,
+    ) -> Option<DecisionStage> {
+        let copies = self.iter_other_copies(replica, block);
+        copies.filter(|copy| copy.entries.contains(entry)).map(|copy| copy.stage.min(stage)).max()
+    }
+
+    /// Returns the resolved IDs of `decisions` to which another replica has given the same outcome.
+    pub fn list_agreed_outcomes(
+        &self,
+        replica: NodeId,
+        decisions: &Decisions,
+    ) -> Vec<(PaymentId, Outcome)> {
+        let mut agreed = Vec::new();
+        let copies = self.iter_other_copies(replica, decisions.block);
+        for copy in copies.filter(|_| !decisions.resolved.is_empty()) {
+            let outcomes = BTreeMap::from_iter(copy.resolved.iter().copied());
+            let resolved = decisions.resolved.iter();
+            agreed.extend(resolved.filter(|(id, outcome)| outcomes.get(id) == Some(outcome)));
+        }
+        agreed
+    }
+
+    fn iter_other_copies(
+        &self,
+        replica: NodeId,
+        block: BlockNumber,
+    ) -> impl Iterator<Item = &Decisions> {
+        let copies = self.blocks.get(&block).into_iter().flatten();
+        copies.filter(move |(other, _)| *other != replica).map(|(_, copy)| copy)
     }
 
     pub fn record_decisions(&mut self, replica: NodeId, decisions: Decisions) {
@@ -70,7 +81,9 @@ impl SiblingDecisions {
     }
 
     pub fn discard_blocks_through(&mut self, block: BlockNumber) {
-        self.blocks.extract_if(..=block, |_, _| true).for_each(drop);
+        while let Some(first) = self.blocks.first_entry().filter(|first| *first.key() <= block) {
+            first.remove();
+        }
     }
 
     /// Counts the siblings' decisions that contradict this replica's `own`, of a finished block.

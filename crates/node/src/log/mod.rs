@@ -1,8 +1,10 @@
 //! The node's write-ahead log: stream entries and block effects of all its shards.
 
+mod entry_map;
 mod frontier;
 mod record;
 mod segment_keys;
+mod sequence_map;
 mod shard_log;
 #[cfg(test)]
 mod tests;

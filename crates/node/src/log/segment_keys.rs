@@ -13,7 +13,7 @@ use super::RecordHeader;
 /// The ranges only grow, and may include the keys of records in other segments.
 #[derive(Clone, Default)]
 pub(super) struct SegmentKeys {
-    pub entry_ranges: BTreeMap<StreamId, RangeInclusive<EntryId>>,
+    pub position_ranges: BTreeMap<StreamId, RangeInclusive<u64>>,
     pub block_range: Option<RangeInclusive<BlockNumber>>,
     /// The last block that has its effects or one of its entries in the segment.
     pub last_dependent_block: Option<BlockNumber>,
@@ -21,8 +21,11 @@ pub(super) struct SegmentKeys {
 
 impl SegmentKeys {
     pub fn include_record(&mut self, header: &RecordHeader) {
-        if let RecordHeader::Entry { id, .. } = *header {
-            include_key(self.entry_ranges.entry(id.stream).or_insert(id..=id), id);
+        if let RecordHeader::Entry { id: EntryId { stream, position }, .. } = *header {
+            include_key(
+                self.position_ranges.entry(stream).or_insert(position..=position),
+                position,
+            );
         }
         if let Some(block) = header.get_block() {
             include_key(self.block_range.get_or_insert(block..=block), block);

@@ -3,7 +3,7 @@
 //! It holds data and makes no claim about it: a cut decides which entries matter, and the hash
 //! chain decides whether they are intact.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use mergeledger_executor::EffectsLink;
@@ -13,14 +13,17 @@ use mergeledger_protocol::peer::{EntryId, StreamEntry};
 use mergeledger_storage::{LogLocation, LogReader};
 use mergeledger_types::BlockNumber;
 
+use super::entry_map::EntryMap;
 use super::record::{BlockOrigin, EffectsHeader, Payload, PayloadError, RecordHeader};
 use super::segment_keys::SegmentKeys;
+use super::sequence_map::SequenceMap;
 use super::{Frontier, LogWriter};
 
 #[derive(Clone, Default)]
 pub(crate) struct ShardLog {
-    entries: BTreeMap<EntryId, LoggedEntry>,
-    blocks: BTreeMap<BlockNumber, LoggedBlock>,
+    entries: EntryMap<LoggedEntry>,
+    /// By block number.
+    blocks: SequenceMap<LoggedBlock>,
     /// Covers every durable record, by segment number.
     segments: BTreeMap<u64, SegmentKeys>,
 }
@@ -114,25 +117,20 @@ impl ShardLog {
         // The default equals no committed digest.
         let link = EffectsLink::decode(bytes).unwrap_or_default();
         self.blocks
-            .insert(header.block, LoggedBlock { ranges: header.ranges, effects, link, origin });
+            .insert(header.block.0, LoggedBlock { ranges: header.ranges, effects, link, origin });
     }
 
     /// Queues `entry` for the disk unless it is known. Returns the stream's hash after it.
     pub fn append_entry(&mut self, entry: StreamEntry, log: &mut LogWriter) -> u64 {
         let StreamEntry { id, previous_hash, batches } = entry;
-        match self.entries.entry(id) {
-            btree_map::Entry::Occupied(known) => known.get().hash,
-            btree_map::Entry::Vacant(vacant) => {
-                let hash = StreamEntry::compute_hash(previous_hash, &batches);
-                log.queue_record(RecordHeader::Entry { id, previous_hash }, batches.clone());
-                vacant.insert(LoggedEntry {
-                    previous_hash,
-                    hash,
-                    batches: Payload::from_memory(batches),
-                });
-                hash
-            }
+        if let Some(known) = self.entries.get(id) {
+            return known.hash;
         }
+        let hash = StreamEntry::compute_hash(previous_hash, &batches);
+        log.queue_record(RecordHeader::Entry { id, previous_hash }, batches.clone());
+        let batches = Payload::from_memory(batches);
+        self.entries.insert(id, LoggedEntry { previous_hash, hash, batches });
+        hash
     }
 
     /// Queues a block's effects for the disk.
@@ -156,11 +154,11 @@ impl ShardLog {
     pub fn mark_durable(&mut self, header: &RecordHeader, location: LogLocation) {
         let payload = match header {
             RecordHeader::Entry { id, .. } => {
-                self.entries.get_mut(id).map(|entry| &mut entry.batches)
+                self.entries.get_mut(*id).map(|entry| &mut entry.batches)
             }
-            _ => {
-                header.get_block().and_then(|block| Some(&mut self.blocks.get_mut(&block)?.effects))
-            }
+            _ => header
+                .get_block()
+                .and_then(|block| Some(&mut self.blocks.get_mut(block.0)?.effects)),
         };
         let Some(payload) = payload else { return };
         payload.set_location(location);
@@ -171,8 +169,9 @@ impl ShardLog {
     }
 
     fn record_block_dependencies(&mut self, block: BlockNumber) {
-        let LoggedBlock { ranges, effects, .. } = &self.blocks[&block];
-        let entries = iter_entry_ids(ranges).filter_map(|id| self.entries.get(&id));
+        let LoggedBlock { ranges, effects, .. } =
+            self.blocks.get(block.0).expect("the block is logged");
+        let entries = iter_entry_ids(ranges).filter_map(|id| self.entries.get(id));
         let payloads = entries.map(|entry| &entry.batches).chain([effects]);
         for location in payloads.filter_map(Payload::get_location) {
             let keys = self.segments.entry(location.segment).or_default();
@@ -181,29 +180,29 @@ impl ShardLog {
     }
 
     pub fn is_entry_durable(&self, id: EntryId) -> bool {
-        self.entries.get(&id).is_some_and(|entry| entry.batches.get_location().is_some())
+        self.entries.get(id).is_some_and(|entry| entry.batches.get_location().is_some())
     }
 
     /// Returns whether the effects and all entries of `block` are fsynced.
     pub fn is_block_durable(&self, block: BlockNumber) -> bool {
-        self.blocks.get(&block).is_some_and(|logged| {
+        self.blocks.get(block.0).is_some_and(|logged| {
             logged.effects.get_location().is_some()
                 && iter_entry_ids(&logged.ranges).all(|id| self.is_entry_durable(id))
         })
     }
 
     pub fn release_block_memory(&mut self, block: BlockNumber) {
-        let Some(logged) = self.blocks.get_mut(&block) else { return };
+        let Some(logged) = self.blocks.get_mut(block.0) else { return };
         logged.effects.release_memory_if_durable();
         for id in iter_entry_ids(&logged.ranges) {
-            if let Some(entry) = self.entries.get_mut(&id) {
+            if let Some(entry) = self.entries.get_mut(id) {
                 entry.batches.release_memory_if_durable();
             }
         }
     }
 
     pub fn find_entry(&self, id: EntryId) -> Option<EntrySource> {
-        let entry = self.entries.get(&id)?;
+        let entry = self.entries.get(id)?;
         Some(EntrySource { id, previous_hash: entry.previous_hash, batches: entry.batches.clone() })
     }
 
@@ -221,11 +220,11 @@ impl ShardLog {
                     ?range,
                     "stream entries do not match their cut; fetching them again"
                 );
-                let ids: BTreeSet<_> = iter_entry_ids(std::slice::from_ref(range)).collect();
-                self.entries.retain(|id, _| !ids.contains(id));
+                let positions = range.first_position..=range.last_position;
+                self.entries.remove_range_if(range.stream, positions, |_| true);
             }
         }
-        iter_entry_ids(ranges).filter(|id| !self.entries.contains_key(id)).collect()
+        iter_entry_ids(ranges).filter(|&id| self.entries.get(id).is_none()).collect()
     }
 
     /// Returns consecutive complete blocks from `first_block`, ending at `last_block` or with the
@@ -241,7 +240,7 @@ impl ShardLog {
         let mut sources = Vec::new();
         let mut byte_count = 0;
         for block in (first_block.0..=last_block.0).map(BlockNumber) {
-            let Some(LoggedBlock { ranges, effects, .. }) = self.blocks.get(&block) else { break };
+            let Some(LoggedBlock { ranges, effects, .. }) = self.blocks.get(block.0) else { break };
             let Some(entries) = self.find_entries(ranges) else { break };
             let source =
                 BlockSource { block, ranges: ranges.clone(), entries, effects: effects.clone() };
@@ -255,58 +254,57 @@ impl ShardLog {
     }
 
     pub fn find_link(&self, block: BlockNumber) -> Option<(EffectsLink, BlockOrigin)> {
-        self.blocks.get(&block).map(|logged| (logged.link, logged.origin))
+        self.blocks.get(block.0).map(|logged| (logged.link, logged.origin))
     }
 
     pub fn find_last_block(&self) -> Option<BlockNumber> {
-        self.blocks.keys().next_back().copied()
+        self.blocks.find_last_key().map(BlockNumber)
     }
 
     pub fn has_block(&self, block: BlockNumber) -> bool {
-        self.blocks.get(&block).is_some_and(|logged| {
+        self.blocks.get(block.0).is_some_and(|logged| {
             logged.ranges.iter().all(|range| self.verify_range(range) == Some(true))
         })
     }
 
     pub fn remove_block(&mut self, block: BlockNumber) {
-        self.blocks.remove(&block);
+        self.blocks.remove_range_if(block.0..=block.0, |_| true);
     }
 
     /// Drops the copies of all blocks after `block`. Returns false instead while the write of one is
     /// pending, because its location would be taken for that of its replacement.
     pub fn remove_copies_after(&mut self, block: BlockNumber) -> bool {
         let is_copy = |logged: &LoggedBlock| logged.origin == BlockOrigin::Copied;
-        let mut copies = self.blocks.range(block + 1..).filter(|(_, logged)| is_copy(logged));
-        let are_durable = copies.all(|(_, logged)| logged.effects.get_location().is_some());
+        let later_blocks = block.0 + 1..=u64::MAX;
+        let are_durable = (self.blocks.iter_range(later_blocks.clone()))
+            .all(|(_, logged)| !is_copy(logged) || logged.effects.get_location().is_some());
         if are_durable {
-            self.blocks.extract_if(block + 1.., |_, logged| is_copy(logged)).for_each(drop);
+            self.blocks.remove_range_if(later_blocks, is_copy);
         }
         are_durable
     }
 
     pub fn find_last_epoch(&self) -> Option<ShardEpoch> {
-        self.entries.keys().next_back().map(|id| id.stream.epoch)
+        self.entries.find_last_stream().map(|stream| stream.epoch)
     }
 
     /// Drops the durable records for whose location `is_gone` holds. Returns whether it found any.
     pub fn remove_records(&mut self, is_gone: impl Fn(LogLocation) -> bool) -> bool {
-        let record_count = self.entries.len() + self.blocks.len();
-        let is_kept = |payload: &Payload| !payload.get_location().is_some_and(&is_gone);
-        self.entries.retain(|_, entry| is_kept(&entry.batches));
-        self.blocks.retain(|_, block| is_kept(&block.effects));
-        self.entries.len() + self.blocks.len() < record_count
+        let is_removed = |payload: &Payload| payload.get_location().is_some_and(&is_gone);
+        self.entries.remove_if(|entry| is_removed(&entry.batches))
+            | self.blocks.remove_range_if(0..=u64::MAX, |block| is_removed(&block.effects))
     }
 
     pub fn remove_segments_before(&mut self, first_kept_segment: u64) {
-        while let Some((&segment, _)) = self.segments.range(..first_kept_segment).next() {
-            let entries = self.iter_uncovered_entries(segment, None);
-            for id in Vec::from_iter(entries.map(|(id, _)| *id)) {
-                self.entries.remove(&id);
+        for (segment, keys) in self.segments.extract_if(..first_kept_segment, |_, _| true) {
+            for (stream, positions) in keys.position_ranges {
+                let is_removed = |entry: &LoggedEntry| entry.batches.is_in_segment(segment);
+                self.entries.remove_range_if(stream, positions, is_removed);
             }
-            for block in Vec::from_iter(self.iter_segment_blocks(segment, BlockNumber(0))) {
-                self.blocks.remove(&block);
+            if let Some(blocks) = keys.block_range {
+                let is_removed = |block: &LoggedBlock| block.effects.is_in_segment(segment);
+                self.blocks.remove_range_if(blocks.start().0..=blocks.end().0, is_removed);
             }
-            self.segments.remove(&segment);
         }
     }
 
@@ -317,8 +315,8 @@ impl ShardLog {
         checkpoint_frontier: &Frontier,
     ) -> Option<u64> {
         self.segments.keys().copied().find(|&segment| {
-            self.iter_segment_blocks(segment, checkpoint_block + 1).next().is_some()
-                || self.iter_uncovered_entries(segment, Some(checkpoint_frontier)).next().is_some()
+            self.has_segment_block_after(segment, checkpoint_block)
+                || self.iter_uncovered_entries(segment, checkpoint_frontier).next().is_some()
         })
     }
 
@@ -337,8 +335,8 @@ impl ShardLog {
         checkpoint_frontier: &Frontier,
         log: &mut LogWriter,
     ) {
-        let entries = self.iter_uncovered_entries(segment, Some(checkpoint_frontier));
-        for (&id, LoggedEntry { previous_hash, batches, .. }) in entries {
+        let entries = self.iter_uncovered_entries(segment, checkpoint_frontier);
+        for (id, LoggedEntry { previous_hash, batches, .. }) in entries {
             // Only the entries of durable blocks and of earlier processes have left memory.
             if let Some(bytes) = batches.get_bytes_in_memory() {
                 let header = RecordHeader::Entry { id, previous_hash: *previous_hash };
@@ -351,28 +349,26 @@ impl ShardLog {
     fn iter_uncovered_entries(
         &self,
         segment: u64,
-        frontier: Option<&Frontier>,
-    ) -> impl Iterator<Item = (&EntryId, &LoggedEntry)> {
-        let is_covered = move |id: &EntryId| frontier.is_some_and(|it| it.contains_entry(*id));
+        frontier: &Frontier,
+    ) -> impl Iterator<Item = (EntryId, &LoggedEntry)> {
         let keys = self.segments.get(&segment).into_iter();
         // A frontier that contains an entry also contains the earlier ones of its stream.
-        keys.flat_map(|keys| keys.entry_ranges.values())
-            .filter(move |range| !is_covered(range.end()))
-            .flat_map(|range| self.entries.range(range.clone()))
-            .filter(move |(id, entry)| entry.batches.is_in_segment(segment) && !is_covered(id))
+        keys.flat_map(|keys| &keys.position_ranges)
+            .filter(|&(&stream, positions)| {
+                !frontier.contains_entry(EntryId { stream, position: *positions.end() })
+            })
+            .flat_map(|(&stream, positions)| self.entries.iter_range(stream, positions.clone()))
+            .filter(move |(id, it)| {
+                it.batches.is_in_segment(segment) && !frontier.contains_entry(*id)
+            })
     }
 
-    /// Iterates over the blocks from `first_block` on whose effects are stored in `segment`.
-    fn iter_segment_blocks(
-        &self,
-        segment: u64,
-        first_block: BlockNumber,
-    ) -> impl Iterator<Item = BlockNumber> {
+    /// Returns whether `segment` stores the effects of a block after `block`.
+    fn has_segment_block_after(&self, segment: u64, block: BlockNumber) -> bool {
         let range = self.segments.get(&segment).and_then(|keys| keys.block_range.as_ref());
-        let range = range.map(|range| first_block.max(*range.start())..=*range.end());
-        let blocks =
-            range.into_iter().filter(|it| !it.is_empty()).flat_map(|it| self.blocks.range(it));
-        blocks.filter(move |(_, it)| it.effects.is_in_segment(segment)).map(|(&block, _)| block)
+        let numbers = range.map(|range| (block + 1).max(*range.start()).0..=range.end().0);
+        let mut blocks = numbers.into_iter().flat_map(|numbers| self.blocks.iter_range(numbers));
+        blocks.any(|(_, logged)| logged.effects.is_in_segment(segment))
     }
 
     /// Returns whether the entries of `range` chain to its hash, or `None` if one is missing.
@@ -380,7 +376,7 @@ impl ShardLog {
         let mut expected_hash = range.last_hash;
         let mut is_intact = true;
         for position in (range.first_position..=range.last_position).rev() {
-            let entry = self.entries.get(&EntryId { stream: range.stream, position })?;
+            let entry = self.entries.get(EntryId { stream: range.stream, position })?;
             is_intact &= entry.hash == expected_hash;
             expected_hash = entry.previous_hash;
         }

@@ -33,6 +33,10 @@ impl ArchiveQueries {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queries.is_empty()
+    }
+
     pub fn take_query(&mut self) -> Option<PendingQuery> {
         self.queries.pop_front().inspect(|query| self.cost_sum -= query.estimate_cost())
     }

@@ -77,6 +77,11 @@ impl CatchUp {
         }
     }
 
+    /// Returns whether the last request for missing data found the replica behind the watermark.
+    pub fn is_active(&self) -> bool {
+        self.is_copying || self.trailing_time.is_some()
+    }
+
     pub fn skip_siblings(&mut self, sibling_count: usize) {
         self.sibling_index += sibling_count;
     }

@@ -111,7 +111,7 @@ impl Replica {
                 open.execution.handle_messages_sent(round.step, context.now);
                 let mut outboxes = vec![(round, outbox)];
                 if let Some(early) = early_results {
-                    self.streams.answer_early(round, &early, context);
+                    self.streams.answer_early(round, &early.layout, early.results, context);
                     outboxes.extend(early.deferred_demands.map(|outbox| {
                         (open.execution.handle_deferred_demands(round.block + 1), outbox)
                     }));

@@ -37,6 +37,9 @@ impl HeldAnswers {
     }
 
     pub fn send_answers(&mut self, verified_block: BlockNumber, context: &mut Context) {
+        if self.0.iter().all(|answer| answer.block > verified_block) {
+            return;
+        }
         for answer in std::mem::take(&mut self.0) {
             if answer.block <= verified_block {
                 context.outgoing.send_response(answer.address, answer.response);

@@ -24,6 +24,7 @@ mod messages;
 mod open_shard;
 mod pings;
 mod queries;
+mod readiness;
 mod repair;
 mod service;
 mod shard;
@@ -49,6 +50,7 @@ use self::membership::Membership;
 use self::open_shard::OpenShard;
 use self::pings::Pings;
 pub(crate) use self::queries::PendingQuery;
+pub(crate) use self::readiness::Readiness;
 pub(crate) use self::service::can_report;
 use self::service::{PendingWork, ServiceMonitor};
 use self::shard::CheckpointExtent;
@@ -498,10 +500,6 @@ impl Replica {
 
     pub fn is_stream_certified(&self) -> bool {
         self.streams.writer.is_certified()
-    }
-
-    pub fn is_copying_blocks(&self) -> bool {
-        self.get_open_shard().is_some_and(|open| open.catch_up.is_copying)
     }
 
     /// Has no effect on a replica that has reached the watermark.

@@ -1,6 +1,6 @@
 //! An idle writer's substitute for an entry. Like an entry, a ping is answered after a log write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mergeledger_protocol::peer::ReplicaMessage;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
@@ -12,7 +12,7 @@ pub(super) struct Pings {
     /// The last cut when a majority had last responded.
     confirmed_block: BlockNumber,
     /// The nodes that have responded since then, or since `pending` started.
-    responders: BTreeSet<NodeId>,
+    responders: Vec<NodeId>,
     /// When each node last responded.
     response_times: BTreeMap<NodeId, MonotonicTime>,
     pending: Option<PendingPing>,
@@ -64,7 +64,9 @@ impl Pings {
 
     /// Acknowledgements count as responses, so a writer under load sends no ping.
     pub fn record_response(&mut self, node: NodeId, shard: ShardId, context: &Context) {
-        self.responders.insert(node);
+        if !self.responders.contains(&node) {
+            self.responders.push(node);
+        }
         self.response_times.insert(node, context.now);
         let config = &context.feed.config;
         let replicas = config.get_placement(shard).replicas.iter();
@@ -115,6 +117,9 @@ impl Pings {
 
     /// The replica must be allowed to vote.
     pub fn answer_pings(&mut self, shard: ShardId, context: &mut Context) {
+        if self.received.is_empty() {
+            return;
+        }
         let log = &context.log;
         for (node, ping) in
             self.received.extract_if(.., |_, ping| log.is_write_finished(ping.write_number))

@@ -109,6 +109,10 @@ impl SiblingRequests {
         self.snapshot_chunks.insert(from, (store.clone(), request));
     }
 
+    pub fn has_entry_requests(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     /// A sibling's current block waits for these answers.
     pub fn create_entry_work(&mut self, context: &Context) -> Option<Work> {
         Self { entries: mem::take(&mut self.entries), ..Self::default() }.into_work(context)

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use mergeledger_protocol::client::Rejection;
+use mergeledger_executor::BlockResults;
+use mergeledger_protocol::client::{OperationResult, Rejection};
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::StreamId;
 use mergeledger_protocol::decisions::{DecisionStage, Decisions};
@@ -10,9 +11,12 @@ use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::{EntryId, ReplicaMessage, RoundId};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
-use crate::completed_block::{CompletedBlock, EarlyResults};
+use crate::completed_block::{BlockLayout, CompletedBlock};
 use crate::context::Context;
-use crate::ingest::{Intake, Replies, SiblingDecisions, StreamWriter, send_decisions};
+use crate::ingest::{
+    AgreedDecisions, Intake, Replies, SiblingDecisions, StreamWriter, accept_all_decisions,
+    send_decisions,
+};
 use crate::log::ShardLog;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -25,6 +29,8 @@ pub(super) struct Streams {
     sibling_decisions: SiblingDecisions,
     /// This replica's, of the finished blocks that are not verified, in order.
     held_decisions: VecDeque<Decisions>,
+    /// What `answer_early` has last published of the unfinished block.
+    early_results: Option<(RoundId, BlockResults)>,
     /// Entries, own ones included, whose writer waits for this replica's vote.
     unacknowledged: BTreeSet<EntryId>,
     /// Whether the next append has an entry without operations. The block that takes it is not idle,
@@ -44,6 +50,7 @@ impl Streams {
             replies,
             sibling_decisions,
             held_decisions,
+            early_results: None,
             unacknowledged,
             is_expiry_trigger_due: false,
         }
@@ -110,28 +117,58 @@ impl Streams {
         self.intake.has_checked_parts(oldest_block)
     }
 
-    /// `round` follows the grant round that gave the `early` results.
-    pub fn answer_early(&mut self, round: RoundId, early: &EarlyResults, context: &mut Context) {
+    /// `round` follows the grant round that gave `results`. Publishes only what that round has changed.
+    pub fn answer_early(
+        &mut self,
+        round: RoundId,
+        layout: &BlockLayout,
+        results: BlockResults,
+        context: &mut Context,
+    ) {
+        // A block that starts again repeats its rounds.
+        let previous = (self.early_results.take())
+            .filter(|(earlier, _)| earlier.block == round.block && earlier.step < round.step)
+            .map(|(_, previous)| previous);
+        let exceptions = (&results.exceptions[..], previous.as_ref().map(|it| &it.exceptions[..]));
+        let has_new_outcomes = previous.as_ref().is_none_or(|it| it.resolved != results.resolved);
         let select_decisions = |writer| Decisions {
             block: round.block,
             stage: DecisionStage::Step(round.step),
-            entries: early.layout.select_entries(writer, &early.results.exceptions, &[]),
-            resolved: early.results.resolved.clone(),
+            entries: layout.select_entries(writer, exceptions, &[]),
+            resolved: if has_new_outcomes { results.resolved.clone() } else { Vec::new() },
         };
-        self.publish_decisions(select_decisions, context);
+        self.handle_decisions(context.node, select_decisions(context.node), context);
+        send_decisions(self.shard, select_decisions, context);
+        self.early_results = Some((round, results));
     }
 
     pub fn answer_block(&mut self, completed: &CompletedBlock, context: &mut Context) {
         let CompletedBlock { block, layout, exceptions, skipped_indices, resolved, .. } = completed;
-        let select_decisions = |writer| Decisions {
+        let select_entries =
+            |writer| layout.select_entries(writer, (exceptions, None), skipped_indices);
+        let create_decisions = |entries, resolved| Decisions {
             block: *block,
             stage: DecisionStage::Finished,
-            entries: layout.select_entries(writer, exceptions, skipped_indices),
-            resolved: resolved.clone(),
+            entries,
+            resolved,
         };
+        self.early_results = None;
         self.is_expiry_trigger_due = context.feed.is_registered()
             && completed.is_expiry_near(context.feed.config.block_interval);
-        let own = self.publish_decisions(select_decisions, context);
+        let own = create_decisions(select_entries(context.node), resolved.clone());
+        let unanswered =
+            own.entries.iter().filter(|it| self.replies.has_unanswered_operations(it.id));
+        let unanswered = create_decisions(unanswered.cloned().collect(), resolved.clone());
+        self.handle_decisions(context.node, unanswered, context);
+        // The last grant round has sent all outcomes, so the siblings learn only what stays deferred.
+        if has_deferral(exceptions) {
+            let select_decisions = |writer| {
+                let mut entries = select_entries(writer);
+                entries.retain(|entry| has_deferral(&entry.exceptions));
+                create_decisions(entries, Vec::new())
+            };
+            send_decisions(self.shard, select_decisions, context);
+        }
         self.sibling_decisions.verify_decisions(&own, context);
         if !own.entries.is_empty() || !own.resolved.is_empty() {
             self.held_decisions.push_back(own);
@@ -141,21 +178,10 @@ impl Streams {
     /// Gives every result through `verified_block`, also those whose second copy was lost.
     pub fn answer_verified_blocks(&mut self, verified_block: BlockNumber, context: &mut Context) {
         while let Some(own) = self.held_decisions.pop_front_if(|own| own.block <= verified_block) {
-            self.intake.queue_parts(self.replies.apply_decisions(&own, false, context));
+            let parts = self.replies.apply_decisions(accept_all_decisions(&own), false, context);
+            self.intake.queue_parts(parts);
         }
         self.sibling_decisions.discard_blocks_through(verified_block);
-    }
-
-    /// Gives each writer its decisions, and returns this node's.
-    fn publish_decisions(
-        &mut self,
-        select_decisions: impl Fn(NodeId) -> Decisions,
-        context: &mut Context,
-    ) -> Decisions {
-        let own = select_decisions(context.node);
-        self.handle_decisions(context.node, own.clone(), context);
-        send_decisions(self.shard, select_decisions, context);
-        own
     }
 
     /// `from` may be this node. A result reaches its client once two active replicas have given it.
@@ -169,9 +195,7 @@ impl Streams {
         #[cfg(feature = "planted-bugs")]
         if is_from_sibling && is_planted(PlantedBug::SiblingDecisionsOmitUndecided) {
             for entry in &mut decisions.entries {
-                entry.exceptions.retain(|exception| {
-                    exception.1 != mergeledger_protocol::client::OperationResult::Deferred
-                });
+                entry.exceptions.retain(|exception| exception.1 != OperationResult::Deferred);
             }
         }
         decisions.entries.retain(|entry| self.replies.is_waiting_for(entry.id));
@@ -180,17 +204,24 @@ impl Streams {
         decisions.resolved.retain(|(id, _)| self.replies.is_deferred(*id) && !id.is_settlement());
         let needs_verification = context.needs_verification(self.shard);
         if !needs_verification {
-            let parts = self.replies.apply_decisions(&decisions, is_from_sibling, context);
+            let parts = self.replies.apply_decisions(
+                accept_all_decisions(&decisions),
+                is_from_sibling,
+                context,
+            );
             self.intake.queue_parts(parts);
         }
         if !context.feed.config.get_placement(self.shard).replicas.contains(&from) {
             return;
         }
         if needs_verification {
-            for common in self.sibling_decisions.list_common_decisions(from, &decisions) {
-                let parts = self.replies.apply_decisions(&common, is_from_sibling, context);
-                self.intake.queue_parts(parts);
-            }
+            let (block, copies) = (decisions.block, &self.sibling_decisions);
+            let entries = decisions.entries.iter().filter_map(|entry| {
+                Some((entry, copies.find_agreed_stage((from, block), entry, decisions.stage)?))
+            });
+            let resolved = &copies.list_agreed_outcomes(from, &decisions);
+            let agreed = AgreedDecisions { block, entries, resolved };
+            self.intake.queue_parts(self.replies.apply_decisions(agreed, is_from_sibling, context));
         }
         self.sibling_decisions.record_decisions(from, decisions);
     }
@@ -201,6 +232,7 @@ impl Streams {
         let addresses = addresses.chain(self.replies.take_all_addresses());
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
         self.held_decisions.clear();
+        self.early_results = None;
         self.is_expiry_trigger_due = false;
         self.sibling_decisions = SiblingDecisions::default();
     }
@@ -215,6 +247,9 @@ impl Streams {
     ///
     /// An entry of a later epoch waits, because that epoch may have superseded this process.
     pub fn acknowledge_entries(&mut self, log: &ShardLog, context: &mut Context) {
+        if self.unacknowledged.is_empty() {
+            return;
+        }
         let epoch = self.writer.get_epoch();
         let is_durable = |id| log.is_entry_durable(id);
         #[cfg(feature = "planted-bugs")]
@@ -226,6 +261,10 @@ impl Streams {
             context.outgoing.send_to_sibling(id.stream.writer, self.shard, message);
         }
     }
+}
+
+fn has_deferral(exceptions: &[(u32, OperationResult)]) -> bool {
+    exceptions.iter().any(|(_, result)| *result == OperationResult::Deferred)
 }
 
 fn get_current_epoch(shard: ShardId, context: &Context) -> ShardEpoch {
