@@ -4,6 +4,8 @@
 //! 5 ms. So the heap keeps its pages, and a node touches them early. See `journal/populated-heap.md`.
 #![expect(unsafe_code, reason = "mimalloc has no safe interface to its options and arenas")]
 
+mod thread_cache;
+
 use std::time::Duration;
 use std::{io, ptr, thread};
 
@@ -12,7 +14,7 @@ use mergeledger_server::lower_thread_priority;
 use rustix::mm::{Advice, madvise};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocator;
 
 /// The populated and unused part of the heap is this fraction of the memory, within the next limit.
 const HEADROOM_DIVISOR: usize = 8;
