@@ -96,6 +96,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         let (layout, index) = classify_layout(layout);
         let pop_block =
             |index: usize| CACHE.try_with(|it| it.0[index].pop_block(layout.size())).ok()?;
+        // SAFETY: the size is at least the caller's, and so not zero.
         index.and_then(pop_block).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
     }
 
@@ -103,9 +104,11 @@ unsafe impl GlobalAlloc for CachingAllocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let (layout, index) = classify_layout(layout);
         let push_block = |index: usize| {
+            // SAFETY: the caller gives up `block`, whose class is `index`.
             CACHE.try_with(|it| unsafe { it.0[index].push_block(block, layout.size()) }) == Ok(true)
         };
         if !index.is_some_and(push_block) {
+            // SAFETY: mimalloc allocated `block` with `layout`.
             unsafe { MiMalloc.dealloc(block, layout) };
         }
     }
@@ -113,10 +116,13 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if classify_layout(layout).1.is_none() {
+            // SAFETY: the caller's guarantees are passed on.
             return unsafe { MiMalloc.alloc_zeroed(layout) };
         }
+        // SAFETY: the caller's guarantees are passed on.
         let block = unsafe { self.alloc(layout) };
         if !block.is_null() {
+            // SAFETY: `block` has at least this size.
             unsafe { block.write_bytes(0, layout.size()) };
         }
         block
@@ -127,8 +133,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
         // SAFETY: the caller guarantees that `new_bytes` is valid for this alignment.
         let new_layout = unsafe { Layout::from_size_align_unchecked(new_bytes, layout.align()) };
         match (classify_layout(layout).1, classify_layout(new_layout).1) {
+            // SAFETY: mimalloc allocated `block` with `layout`.
             (None, None) => unsafe { MiMalloc.realloc(block, layout, new_bytes) },
             (index, new_index) if index == new_index => block,
+            // SAFETY: the two blocks are distinct, and each has at least the copied size.
             _ => unsafe {
                 let new_block = self.alloc(new_layout);
                 if !new_block.is_null() {
@@ -138,5 +146,57 @@ unsafe impl GlobalAlloc for CachingAllocator {
                 new_block
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn freed_block_is_reused_by_its_class_and_zeroed_on_request() {
+        let bytes = std::hint::black_box(vec![0xff_u8; 1000]);
+        let address = bytes.as_ptr().addr();
+        drop(bytes);
+        let bytes = std::hint::black_box(vec![0_u8; 1008]);
+        assert_eq!(bytes.as_ptr().addr(), address);
+        assert!(bytes.iter().all(|&byte| byte == 0));
+    }
+
+    #[test]
+    fn block_with_a_larger_alignment_is_not_cached() {
+        let layout = Layout::from_size_align(64, 2 * CLASS_STEP_BYTES).unwrap();
+        assert_eq!(classify_layout(layout), (layout, None));
+    }
+
+    /// The sizes cross every class boundary, and the largest class, in both directions.
+    #[test]
+    fn blocks_keep_their_content_across_threads_and_reallocations() {
+        let (sender, receiver) = mpsc::channel::<Vec<u8>>();
+        let producer = thread::spawn(move || {
+            for length in (1..1500).cycle().take(20_000) {
+                sender.send(vec![length as u8; length]).unwrap();
+            }
+        });
+        let resize_block = |mut bytes: Vec<u8>| {
+            let length = bytes.len();
+            bytes.reserve_exact(length % 700);
+            bytes.truncate(length.div_ceil(2));
+            bytes.shrink_to_fit();
+            (length, bytes)
+        };
+        for (length, bytes) in Vec::from_iter(receiver.into_iter().map(resize_block)) {
+            assert_eq!(bytes, vec![length as u8; length.div_ceil(2)]);
+        }
+        producer.join().unwrap();
+    }
+
+    #[test]
+    fn stack_is_bounded() {
+        drop(std::hint::black_box(Vec::from_iter((0..10_000).map(|_| Box::new([0_u8; 32])))));
+        assert_eq!(CACHE.with(|cache| cache.0[1].byte_count.get()), MAX_STACK_BYTES);
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct QueryQueue {
     /// In order of arrival.
     queries: VecDeque<PendingQuery>,
     cost_sum: usize,
+    /// No query requires an earlier block.
+    min_required_block: BlockNumber,
 }
 
 pub(crate) struct PendingQuery {
@@ -117,8 +119,21 @@ impl QueryQueue {
             return Err(Rejection::Overloaded);
         }
         self.cost_sum += query.estimate_cost();
-        self.queries.push_back(query);
+        self.push_query(query);
         Ok(())
+    }
+
+    /// May also hold after such a query was rejected.
+    pub fn has_ready_query(&self, finished_block: BlockNumber) -> bool {
+        !self.queries.is_empty() && self.min_required_block <= finished_block
+    }
+
+    fn push_query(&mut self, query: PendingQuery) {
+        let block = query.get_required_block();
+        if self.queries.is_empty() || block < self.min_required_block {
+            self.min_required_block = block;
+        }
+        self.queries.push_back(query);
     }
 
     pub fn reject_queries(
@@ -147,6 +162,7 @@ impl QueryQueue {
     ) -> Option<Work> {
         const SMALL_QUERY_COST: usize = 256;
         let mut ready_queries = Vec::new();
+        self.min_required_block = BlockNumber(u64::MAX);
         for _ in 0..self.queries.len() {
             let query = self.queries.pop_front()?;
             let cost = query.estimate_cost();
@@ -157,7 +173,7 @@ impl QueryQueue {
                 self.cost_sum -= cost;
                 ready_queries.push(query);
             } else {
-                self.queries.push_back(query);
+                self.push_query(query);
             }
         }
         (!ready_queries.is_empty()).then(|| create_query_work(shard, ready_queries, scope, context))

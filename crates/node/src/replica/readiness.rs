@@ -46,7 +46,8 @@ impl Replica {
         readiness.add_lane_if(Lane::Recovery, is_behind);
         readiness.add_lane_if(Lane::IdCheck, intake.is_checking_in_memory());
         readiness.add_lane_if(Lane::ColdIdCheck, intake.has_cold_parts());
-        readiness.add_lane_if(Lane::Query, true);
+        readiness
+            .add_lane_if(Lane::Query, open.queries.has_ready_query(execution.get_finished_block()));
         readiness.add_lane_if(Lane::HistoryQuery, true);
         readiness.add_lane_if(
             Lane::ArchiveRead,
