@@ -5,7 +5,7 @@
 //! and fetch those that no push has supplied. Copies are logged, and [verified](super::chain_check)
 //! before they are applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,8 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 const MAX_STEADY_LAG_BLOCK_COUNT: u64 = 2;
 /// A sibling that answers only the requests of other shards is asked again this many times.
 const MAX_REPEAT_COUNT: usize = 8;
+/// A sibling that is late, and not silent, is asked this many times before a snapshot replaces its blocks.
+const MAX_LATE_ATTEMPT_COUNT: usize = 3;
 
 pub(super) struct CatchUp {
     shard: ShardId,
@@ -61,6 +63,8 @@ struct BlockProgress {
     has_slow_answer: bool,
     /// A sibling whose checkpoint covers the block.
     snapshot_source: Option<NodeId>,
+    /// The siblings that have answered that their log lacks the block.
+    lacking_siblings: BTreeSet<NodeId>,
 }
 
 impl CatchUp {
@@ -174,6 +178,7 @@ impl CatchUp {
         if first_block != self.progress.block || self.progress.block_request_time.is_none() {
             return;
         }
+        self.progress.lacking_siblings.insert(from);
         if checkpoint_block >= first_block {
             self.progress.snapshot_source = Some(from);
         }
@@ -345,7 +350,16 @@ impl CatchUp {
             progress.failed_request_count += 1;
             self.sibling_index += 1;
         }
-        if progress.failed_request_count >= siblings.len() && progress.snapshot_source.is_some() {
+        // A sibling that is only late may have the blocks, which cost far less than a snapshot.
+        let may_have_block = |sibling: &NodeId| {
+            !progress.lacking_siblings.contains(sibling)
+                && !context.is_peer_silent(*sibling, context.limits.fetch_timeout)
+        };
+        let attempt_count =
+            if siblings.iter().any(may_have_block) { MAX_LATE_ATTEMPT_COUNT } else { 1 };
+        if progress.failed_request_count >= attempt_count * siblings.len()
+            && progress.snapshot_source.is_some()
+        {
             return progress.snapshot_source.take();
         }
         progress.block_request_time = Some(context.now);
