@@ -11,7 +11,7 @@ and reviewed the later changes to existing tests. Results are of single runs. Ea
 | `e97302c` | The wait in `run_divergence` | See [known-5](bug-known-5-diverged-after-catch-up-never-stops.md). |
 | `f2d35c0`, `b58892d` | The sibling of a distant node fails | See [simulator-1](bug-simulator-1-gap-beside-distant-node.md). |
 | `5225754`, `b58892d` | The substituted nodes at 60 ms | Exact again, and throughout 10 s. The check was right: [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md). Before the failure, one of two slow siblings follows, as `2f44a1b` intends. |
-| `69bdbcd` | Recovery with unscaled snapshot chunks | Back with its one seed. Of 24 seeds, all recover within 60 s, which 3 did not. **Six install one or two snapshots too many**, and would fail the last assertion. That is not traced. |
+| `69bdbcd` | Recovery with unscaled snapshot chunks | Back with its one seed. Of 24 seeds, all recover within 60 s, which 3 did not. **Six install one or two snapshots too many**, and would fail the last assertion. [Traced since](cost-per-block.md#a-second-snapshot). |
 | `219b20f` | Repeats of `bench` that time out | Resolved and compared again. `repeats_that_time_out_are_resolved_and_compared` is new: its ledger answers repeats late and wrongly. |
 | `9ae8ef9` | A short repair of an archive object | The scenario no longer puts the original object back. |
 | `a9809b0` | The simulator's check of the archive | `read_chain` also follows the names and hashes without `ChainWalker`. |

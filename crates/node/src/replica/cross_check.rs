@@ -29,6 +29,10 @@ impl CrossCheck {
         }
     }
 
+    pub fn has_sample(&self) -> bool {
+        self.sample.is_some()
+    }
+
     pub fn create_work(&mut self, shard: &Arc<Shard>) -> Option<Work> {
         let ((block, ids), shard) = (self.sample.take()?, Arc::clone(shard));
         Some(Box::new(move || {

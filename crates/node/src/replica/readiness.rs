@@ -39,6 +39,7 @@ impl Replica {
             return readiness;
         };
         let (execution, intake) = (&open.execution, &self.streams.intake);
+        let finished_block = execution.get_finished_block();
         let has_cut = execution.get_next_block() <= context.feed.last_block;
         let is_behind = execution.get_next_block() <= context.feed.watermark;
         readiness.add_lane_if(Lane::Compute, has_cut);
@@ -46,9 +47,11 @@ impl Replica {
         readiness.add_lane_if(Lane::Recovery, is_behind);
         readiness.add_lane_if(Lane::IdCheck, intake.is_checking_in_memory());
         readiness.add_lane_if(Lane::ColdIdCheck, intake.has_cold_parts());
-        readiness
-            .add_lane_if(Lane::Query, open.queries.has_ready_query(execution.get_finished_block()));
-        readiness.add_lane_if(Lane::HistoryQuery, true);
+        readiness.add_lane_if(Lane::Query, open.queries.has_ready_query(finished_block));
+        readiness.add_lane_if(
+            Lane::HistoryQuery,
+            open.history_queries.has_ready_query(finished_block) || open.cross_check.has_sample(),
+        );
         readiness.add_lane_if(
             Lane::ArchiveRead,
             intake.has_archive_parts() || !open.archive_queries.is_empty(),

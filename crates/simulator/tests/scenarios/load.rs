@@ -76,8 +76,18 @@ fn emptied_node_recovers_under_load_with_one_snapshot_per_shard() {
 /// One frame of such chunks occupies the event loop for 0.7 s, twice the election timeout.
 #[test]
 fn emptied_node_recovers_although_unscaled_snapshot_chunks_stall_its_siblings() {
+    check_recovery_with_stalled_siblings(0);
+}
+
+/// With this seed, the only sibling whose log continues a snapshot misses a request's timeout.
+#[test]
+fn late_answer_to_a_block_request_causes_no_second_snapshot() {
+    check_recovery_with_stalled_siblings(3);
+}
+
+fn check_recovery_with_stalled_siblings(seed: u64) {
     let parameters = create_parameters(1, 200.0, DEFAULT_INTERVAL);
-    let mut simulation = LoadSimulation::with_limits(&parameters, 0, |limits| {
+    let mut simulation = LoadSimulation::with_limits(&parameters, seed, |limits| {
         limits.history.snapshot_chunk_bytes = NodeLimits::default().history.snapshot_chunk_bytes;
     });
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 0.7 * NODE_CAPACITY));
