@@ -18,6 +18,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [held-amounts](held-amounts.md) | How do held funds, refunds and daily counts merge at an account's owner? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
+| | [cost-per-block](cost-per-block.md) | What does the event loop spend on a block and on a poll? |
 | | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |
 | Libraries | [libraries](libraries.md) | How do four clients merge calls, and what does a call cost in each? |
 | Network | [exchange-layout](exchange-layout.md) | How do a block's rounds travel between nodes? |
