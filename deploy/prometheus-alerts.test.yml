@@ -223,3 +223,12 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 2m, exp_samples: []}
       - {expr: *firing, eval_time: 4m, exp_samples: [{labels: '{alertname="MergeledgerLedgerEnded"}', value: 1}]}
+
+  - name: a certificate that expires within 30 days
+    interval: 1m
+    input_series:
+      - {series: 'mergeledger_watermark_block{instance="a"}', values: 0+300x5}
+      - {series: 'mergeledger_certificate_validity_seconds{instance="a"}', values: 2592150-60x5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 4m, exp_samples: [{labels: '{alertname="MergeledgerCertificateExpiring"}', value: 1}]}

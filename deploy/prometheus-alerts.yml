@@ -129,6 +129,12 @@ groups:
         annotations:
           summary: "Archive objects of the shards of {{ $labels.instance }} were last read {{ $value | humanizeDuration }} ago, so a restore may find them corrupt."
 
+      - alert: MergeledgerCertificateExpiring
+        expr: mergeledger_certificate_validity_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}; run `mergeledger certificate renew`."
+
       - alert: MergeledgerBackupError
         expr: mergeledger_backup_error > 0
         for: 1m

@@ -13,6 +13,7 @@ mod health;
 mod indexer_health;
 mod local_cluster;
 mod logging;
+mod node_certificates;
 mod options;
 mod output;
 mod scope;

@@ -24,8 +24,13 @@ pub struct Profile {
 }
 
 impl Profile {
+    /// A client of the result follows a renewal of the file's certificate.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ClientError> {
-        access_file(path.as_ref(), |path| Ok(parse_secret_toml(&std::fs::read_to_string(path)?)?))
+        access_file(path.as_ref(), |path| {
+            let mut profile: Self = parse_secret_toml(&std::fs::read_to_string(path)?)?;
+            profile.credentials.path = Some(std::path::absolute(path)?);
+            Ok(profile)
+        })
     }
 
     /// Replaces the file atomically. Only its owner can read it, because it holds a private key.

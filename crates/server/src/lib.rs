@@ -4,6 +4,7 @@
 //! threads reach it only through its input queue, and it reaches them only through their queues.
 
 mod backup;
+mod certificate_metric;
 mod clients;
 mod connection_table;
 mod connection_threads;

@@ -48,6 +48,7 @@ impl NodeFile {
         let text =
             std::fs::read_to_string(path).map_err(|error| create_error(error.to_string()))?;
         let mut file = Self::parse_text(&text).map_err(create_error)?;
+        file.credentials.path = Some(path.to_owned());
         file.data_directory = path.parent().unwrap_or(path).join(&file.data_directory);
         Ok(file)
     }

@@ -174,6 +174,7 @@ fn start_http(
 ) -> Result<(), ServerError> {
     let _context = runtime.enter();
     let row = file.genesis.find_node(file.id).map_or(0, |record| record.row);
+    let api = api.with_certificate_metric(&file.credentials)?;
     let monitor = Monitor { inputs, row, api_registry: Arc::new(api.registry) };
     let routes = HttpRoutes {
         monitoring: monitor.create_router(),

@@ -1,5 +1,8 @@
 //! The certificate authority of a cluster. Clients do not need it, so it is an optional feature.
 
+use std::net::IpAddr;
+use std::time::{Duration, SystemTime};
+
 use mergeledger_types::{ClusterId, Principal, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -7,9 +10,12 @@ use rcgen::{
 };
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
+use x509_parser::extensions::GeneralName;
 
-use crate::certificate::{NODE_SERVER_NAME, cluster_id_text};
+use crate::certificate::{NODE_SERVER_NAME, cluster_id_text, parse_certificate, parse_x509};
 use crate::{Credentials, TransportError};
+
+pub const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(730 * 24 * 3600);
 
 /// Issues the certificates of one cluster. Its serialized form contains the private key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,6 +24,16 @@ pub struct CertificateAuthority {
     pub cluster_id: ClusterId,
     pub certificate_pem: String,
     pub private_key_pem: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rotation: Option<Rotation>,
+}
+
+/// The other authority that is trusted during a rotation.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Rotation {
+    Successor { certificate_pem: String, private_key_pem: String },
+    Predecessor { certificate_pem: String },
 }
 
 impl CertificateAuthority {
@@ -28,7 +44,91 @@ impl CertificateAuthority {
             cluster_id,
             certificate_pem: certificate.pem(),
             private_key_pem: key.serialize_pem(),
+            rotation: None,
         })
+    }
+
+    pub fn get_trusted_pem(&self) -> String {
+        match &self.rotation {
+            Some(
+                Rotation::Successor { certificate_pem, .. }
+                | Rotation::Predecessor { certificate_pem },
+            ) => format!("{}{certificate_pem}", self.certificate_pem),
+            None => self.certificate_pem.clone(),
+        }
+    }
+
+    pub fn add_successor(&mut self) -> Result<(), TransportError> {
+        let None = self.rotation else { return Err(self.create_step_error()) };
+        let Self { certificate_pem, private_key_pem, .. } = Self::generate(self.cluster_id)?;
+        self.rotation = Some(Rotation::Successor { certificate_pem, private_key_pem });
+        Ok(())
+    }
+
+    pub fn switch_issuer(&mut self) -> Result<(), TransportError> {
+        let Some(Rotation::Successor { certificate_pem, private_key_pem }) = self.rotation.clone()
+        else {
+            return Err(self.create_step_error());
+        };
+        let certificate_pem = std::mem::replace(&mut self.certificate_pem, certificate_pem);
+        self.private_key_pem = private_key_pem;
+        self.rotation = Some(Rotation::Predecessor { certificate_pem });
+        Ok(())
+    }
+
+    pub fn retire_predecessor(&mut self) -> Result<(), TransportError> {
+        let Some(Rotation::Predecessor { .. }) = self.rotation else {
+            return Err(self.create_step_error());
+        };
+        self.rotation = None;
+        Ok(())
+    }
+
+    fn create_step_error(&self) -> TransportError {
+        let step = match self.rotation {
+            None => "add",
+            Some(Rotation::Successor { .. }) => "switch",
+            Some(Rotation::Predecessor { .. }) => "retire",
+        };
+        TransportError::RotationStep(step)
+    }
+
+    /// Requires that a trusted authority has issued the certificate, which may have expired.
+    pub fn verify_issuer(&self, credentials: &Credentials) -> Result<(), TransportError> {
+        let trusted = Credentials { authority_pem: self.get_trusted_pem(), ..credentials.clone() };
+        let time = credentials.read_expiry()?.min(SystemTime::now());
+        trusted.verify_certificate(time).map_err(|_| {
+            TransportError::from_credentials_error("another authority has issued the certificate")
+        })
+    }
+
+    /// Returns a new key and certificate for the same principal and hosts.
+    pub fn renew_credentials(
+        &self,
+        credentials: &Credentials,
+        lifetime: Duration,
+    ) -> Result<Credentials, TransportError> {
+        self.verify_issuer(credentials)?;
+        let certificate = parse_certificate(&credentials.certificate_pem)?;
+        let certificate = parse_x509(&certificate)?;
+        let names = certificate
+            .subject_alternative_name()
+            .map_err(TransportError::from_credentials_error)?;
+        let format_host = |name: &GeneralName| match *name {
+            GeneralName::DNSName(name) if name != NODE_SERVER_NAME => Some(name.to_owned()),
+            GeneralName::IPAddress(bytes) => {
+                let address = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+                address
+                    .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from))
+                    .ok()
+                    .map(|it| it.to_string())
+            }
+            _ => None,
+        };
+        let hosts = Vec::from_iter(
+            names.iter().flat_map(|it| &it.value.general_names).filter_map(format_host),
+        );
+        self.sign_credentials(&credentials.get_principal()?, &hosts, lifetime)
     }
 
     pub fn issue_credentials(&self, principal: &Principal) -> Result<Credentials, TransportError> {
@@ -40,6 +140,15 @@ impl CertificateAuthority {
         &self,
         principal: &Principal,
         hosts: &[String],
+    ) -> Result<Credentials, TransportError> {
+        self.sign_credentials(principal, hosts, CERTIFICATE_LIFETIME)
+    }
+
+    fn sign_credentials(
+        &self,
+        principal: &Principal,
+        hosts: &[String],
+        lifetime: Duration,
     ) -> Result<Credentials, TransportError> {
         let uri = encode_principal(principal)?;
         let mut server_names = hosts.to_vec();
@@ -53,6 +162,8 @@ impl CertificateAuthority {
         let mut parameters = CertificateParams::new(server_names)?;
         parameters.subject_alt_names.push(SanType::URI(uri.as_str().try_into()?));
         parameters.distinguished_name = create_distinguished_name(&uri);
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        parameters.not_after = rcgen::date_time_ymd(1970, 1, 1) + (unix_time + lifetime);
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
@@ -65,7 +176,8 @@ impl CertificateAuthority {
         let key = KeyPair::generate()?;
         Ok(Credentials {
             cluster_id: self.cluster_id,
-            authority_pem: self.certificate_pem.clone(),
+            authority_pem: self.get_trusted_pem(),
+            path: None,
             certificate_pem: parameters.signed_by(&key, &issuer)?.pem(),
             private_key_pem: key.serialize_pem(),
         })

@@ -2,15 +2,17 @@
 //!
 //! The principal is a URI subject alternative name: `mergeledger:node/ID` or
 //! `mergeledger:client/ROLE/NAME`, where ROLE may be `scoped`.
-//! Certificates do not expire; they are revoked by name.
+//! Certificates are revoked by name.
 
 use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use mergeledger_types::{ClusterId, NodeId, Principal};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 
-use crate::TransportError;
+use crate::{TransportError, parse_secret_toml};
 
 /// Every node certificate, and no client certificate, is valid for this name.
 pub(crate) const NODE_SERVER_NAME: &str = "node.mergeledger.invalid";
@@ -22,12 +24,31 @@ pub(crate) const NODE_SERVER_NAME: &str = "node.mergeledger.invalid";
 pub struct Credentials {
     #[serde(with = "cluster_id_text")]
     pub cluster_id: ClusterId,
+    /// Two certificates during a rotation.
     pub authority_pem: String,
     pub certificate_pem: String,
     pub private_key_pem: String,
+    /// The file that has them. Connections follow its changes.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
 }
 
 impl Credentials {
+    /// Reads the table `credentials` of a node file or a profile.
+    pub fn load(path: &Path) -> Result<Self, TransportError> {
+        #[derive(Deserialize)]
+        struct File {
+            credentials: Credentials,
+        }
+        let File { credentials } = parse_secret_toml(&std::fs::read_to_string(path)?)
+            .map_err(TransportError::InvalidCredentials)?;
+        Ok(credentials)
+    }
+
+    pub fn read_expiry(&self) -> Result<SystemTime, TransportError> {
+        read_expiry(&parse_certificate(&self.certificate_pem)?)
+    }
+
     /// Returns the principal that the certificate names, without verifying the certificate.
     pub fn get_principal(&self) -> Result<Principal, TransportError> {
         read_principal(&parse_certificate(&self.certificate_pem)?)
@@ -46,6 +67,17 @@ impl fmt::Debug for Credentials {
 
 pub(crate) fn parse_certificate(pem: &str) -> Result<CertificateDer<'static>, TransportError> {
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(TransportError::from_credentials_error)
+}
+
+pub(crate) fn parse_x509(
+    der: &[u8],
+) -> Result<x509_parser::certificate::X509Certificate<'_>, TransportError> {
+    Ok(x509_parser::parse_x509_certificate(der).map_err(TransportError::from_credentials_error)?.1)
+}
+
+pub(crate) fn read_expiry(certificate: &CertificateDer) -> Result<SystemTime, TransportError> {
+    let unix_seconds = parse_x509(certificate)?.validity().not_after.timestamp();
+    Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.max(0) as u64))
 }
 
 pub(crate) fn read_principal(certificate: &CertificateDer) -> Result<Principal, TransportError> {

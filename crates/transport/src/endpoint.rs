@@ -1,9 +1,11 @@
 //! Opens and accepts authenticated connections.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::time::{Duration, Instant, SystemTime};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use mergeledger_types::{Principal, ProtocolVersions};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -11,9 +13,12 @@ use crate::certificate::{NODE_SERVER_NAME, read_principal};
 use crate::frame::{CONTINUATION_BIT, TlsStream, split_stream};
 use crate::read_buffer::BufferedSocket;
 use crate::socket::{connect_socket, enable_failure_detection};
-use crate::{Credentials, FrameReader, FrameWriter, TransportError, tls};
+use crate::{Credentials, FrameReader, FrameWriter, Reloading, TransportError, tls};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An open connection ends at most this long after its remote's certificate became invalid.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// rustls passes at most 64 records of 16 KiB to one `writev`. Its default limit is 64 KiB.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
@@ -42,19 +47,46 @@ pub struct Connection {
 
 #[derive(Clone)]
 pub struct Endpoint {
+    configs: Arc<Reloading<TlsConfigs>>,
+    max_frame_bytes: usize,
+}
+
+struct TlsConfigs {
+    verifier: Arc<dyn ClientCertVerifier>,
     acceptor: TlsAcceptor,
     peer_connector: TlsConnector,
     bulk_connector: TlsConnector,
     client_connector: TlsConnector,
-    max_frame_bytes: usize,
 }
 
-impl Endpoint {
-    pub fn new(
-        credentials: &Credentials,
-        versions: ProtocolVersions,
-        max_frame_bytes: usize,
-    ) -> Result<Self, TransportError> {
+/// The certificate of a connection's remote, which may expire, or lose its authority.
+pub(crate) struct RemoteCertificate {
+    pub certificate: CertificateDer<'static>,
+    configs: Arc<Reloading<TlsConfigs>>,
+    verification_time: Instant,
+}
+
+impl RemoteCertificate {
+    pub fn verify_if_due(&mut self) -> Result<(), TransportError> {
+        if self.verification_time.elapsed() >= VERIFICATION_INTERVAL {
+            self.configs.get_current().verifier.verify_client_cert(
+                &self.certificate,
+                &[],
+                UnixTime::now(),
+            )?;
+            self.verification_time = Instant::now();
+        }
+        Ok(())
+    }
+}
+
+impl TlsConfigs {
+    fn new(credentials: &Credentials, versions: ProtocolVersions) -> Result<Self, TransportError> {
+        if credentials.read_expiry()? < SystemTime::now() {
+            return Err(TransportError::from_credentials_error(
+                "the certificate has expired; run `mergeledger certificate renew` in the deployment",
+            ));
+        }
         let protocols = [
             list_protocol_names(Purpose::Peer, versions.peer.clone()),
             list_protocol_names(Purpose::Bulk, versions.peer),
@@ -69,12 +101,24 @@ impl Endpoint {
             TlsConnector::from(Arc::new(config))
         });
         Ok(Self {
+            verifier: tls::create_verifier(credentials)?,
             acceptor: Arc::new(server_config).into(),
             peer_connector,
             bulk_connector,
             client_connector,
-            max_frame_bytes: max_frame_bytes.min(CONTINUATION_BIT as usize - 1),
         })
+    }
+}
+
+impl Endpoint {
+    pub fn new(
+        credentials: &Credentials,
+        versions: ProtocolVersions,
+        max_frame_bytes: usize,
+    ) -> Result<Self, TransportError> {
+        let configs = Reloading::new(credentials, move |it| TlsConfigs::new(it, versions.clone()))?;
+        let max_frame_bytes = max_frame_bytes.min(CONTINUATION_BIT as usize - 1);
+        Ok(Self { configs: Arc::new(configs), max_frame_bytes })
     }
 
     /// Connects to `address` (`host:port`), which must be a node of this cluster.
@@ -101,10 +145,11 @@ impl Endpoint {
         name: ServerName<'static>,
         purpose: Purpose,
     ) -> Result<Connection, TransportError> {
+        let configs = self.configs.get_current();
         let connector = match purpose {
-            Purpose::Peer => &self.peer_connector,
-            Purpose::Bulk => &self.bulk_connector,
-            Purpose::Client => &self.client_connector,
+            Purpose::Peer => &configs.peer_connector,
+            Purpose::Bulk => &configs.bulk_connector,
+            Purpose::Client => &configs.client_connector,
         };
         let socket = prepare_socket(connect_socket(address).await?)?;
         let handshake = connector.connect_with(name, socket, |connection| {
@@ -114,9 +159,12 @@ impl Endpoint {
     }
 
     pub async fn accept(&self, stream: TcpStream) -> Result<Connection, TransportError> {
-        let handshake = self.acceptor.accept_with(prepare_socket(stream)?, |connection| {
-            connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        });
+        let handshake = self.configs.get_current().acceptor.accept_with(
+            prepare_socket(stream)?,
+            |connection| {
+                connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+            },
+        );
         self.create_connection(await_handshake(handshake).await?.into())
     }
 
@@ -129,7 +177,8 @@ impl Endpoint {
             [Purpose::Peer, Purpose::Bulk, Purpose::Client].into_iter().find_map(parse_name);
         let (purpose, version) = protocol.ok_or(TransportError::OtherVersion)?;
         let certificate = session.peer_certificates().and_then(<[_]>::first);
-        let principal = read_principal(certificate.expect("both sides require a certificate"))?;
+        let certificate = certificate.expect("both sides require a certificate").clone();
+        let principal = read_principal(&certificate)?;
         if purpose != Purpose::Client && !matches!(principal, Principal::Node(_)) {
             return Err(TransportError::NotNode);
         }
@@ -140,7 +189,12 @@ impl Endpoint {
         }
         // Requests have a bounded size. A stored block, which nodes send, has none.
         let reads_requests = purpose == Purpose::Client && matches!(stream, TlsStream::Server(_));
-        let (reader, writer) = split_stream(stream, self.max_frame_bytes, !reads_requests);
+        let remote = RemoteCertificate {
+            certificate,
+            configs: Arc::clone(&self.configs),
+            verification_time: Instant::now(),
+        };
+        let (reader, writer) = split_stream(stream, remote, self.max_frame_bytes, !reads_requests);
         Ok(Connection { principal, purpose, version, reader, writer })
     }
 }

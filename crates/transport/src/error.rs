@@ -15,6 +15,8 @@ pub enum TransportError {
          and the upgrade steps in CHANGELOG.md"
     )]
     OtherVersion,
+    #[error("the next step of the rotation is `mergeledger authority {0}`")]
+    RotationStep(&'static str),
     #[error("a node certificate is required")]
     NotNode,
     #[error("the TLS handshake timed out")]

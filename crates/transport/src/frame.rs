@@ -7,6 +7,8 @@ use std::io::{self, IoSlice};
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
+use crate::certificate::read_expiry;
+use crate::endpoint::RemoteCertificate;
 use crate::{TransportError, read_buffer::BufferedSocket};
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<BufferedSocket>;
@@ -16,6 +18,7 @@ pub(crate) const CONTINUATION_BIT: u32 = 1 << 31;
 
 pub struct FrameReader {
     stream: ReadHalf<TlsStream>,
+    remote: RemoteCertificate,
     max_frame_bytes: usize,
     accepts_fragments: bool,
     header: [u8; HEADER_BYTES],
@@ -32,12 +35,14 @@ pub struct FrameWriter {
 
 pub(crate) fn split_stream(
     stream: TlsStream,
+    remote: RemoteCertificate,
     max_frame_bytes: usize,
     accepts_fragments: bool,
 ) -> (FrameReader, FrameWriter) {
     let (read_half, write_half) = tokio::io::split(stream);
     let reader = FrameReader {
         stream: read_half,
+        remote,
         max_frame_bytes,
         header: [0; HEADER_BYTES],
         received_header_bytes: 0,
@@ -62,10 +67,15 @@ impl FrameReader {
             (self.received_header_bytes, self.fragment_offset) = (0, end);
             if u32::from_le_bytes(self.header) & CONTINUATION_BIT == 0 {
                 self.fragment_offset = 0;
+                self.remote.verify_if_due()?;
                 return Ok(Some(std::mem::take(&mut self.payload).into()));
             }
         }
         Ok(None)
+    }
+
+    pub fn read_remote_expiry(&self) -> Result<std::time::SystemTime, TransportError> {
+        read_expiry(&self.remote.certificate)
     }
 
     /// Returns how much of the next frame has arrived.

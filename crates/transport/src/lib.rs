@@ -11,17 +11,19 @@ mod endpoint;
 mod error;
 mod frame;
 mod read_buffer;
+mod reload;
 mod resolver;
 mod secret_toml;
 mod socket;
 mod tls;
 
 #[cfg(feature = "authority")]
-pub use authority::CertificateAuthority;
+pub use authority::{CERTIFICATE_LIFETIME, CertificateAuthority};
 pub use certificate::Credentials;
 pub use endpoint::{Connection, Endpoint, Purpose};
 pub use error::TransportError;
 pub use frame::{FrameReader, FrameWriter};
+pub use reload::Reloading;
 pub use resolver::{resolve_address, wait_for_first_lookup};
 pub use secret_toml::parse_secret_toml;
 pub use tls::{create_https_acceptor, create_https_connector, load_https_acceptor};

@@ -1,23 +1,40 @@
 //! rustls configurations: AES-128-GCM preferred, and no session resumption. The ledger's own
 //! protocol uses only TLS 1.3.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::SystemTime};
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificate::parse_certificate;
-use crate::{Credentials, TransportError};
+use crate::{Credentials, Reloading, TransportError};
 
 /// A certificate chain and its key.
 type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
 
+impl ResolvesServerCert for Reloading<CertifiedKey> {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.get_current())
+    }
+}
+
 impl Credentials {
+    /// Verifies the certificate against `authority_pem`.
+    pub(crate) fn verify_certificate(&self, time: SystemTime) -> Result<(), TransportError> {
+        let certificate = parse_certificate(&self.certificate_pem)?;
+        let time = UnixTime::since_unix_epoch(
+            time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
+        );
+        Ok(create_verifier(self)?.verify_client_cert(&certificate, &[], time).map(drop)?)
+    }
+
     /// Returns whether the authority issued the certificate to a node, or for any host.
     pub fn can_serve_https(&self) -> Result<bool, TransportError> {
         let certificate = parse_certificate(&self.certificate_pem)?;
@@ -34,7 +51,9 @@ impl Credentials {
 
 /// Creates an acceptor that presents the certificate and asks for none, for HTTPS.
 pub fn create_https_acceptor(credentials: &Credentials) -> Result<TlsAcceptor, TransportError> {
-    build_https_acceptor(parse_identity(credentials)?)
+    build_https_acceptor(Arc::new(Reloading::new(credentials, |it| {
+        create_certified_key(parse_identity(it)?)
+    })?))
 }
 
 /// Like [`create_https_acceptor`], with a certificate chain and a key from PEM files.
@@ -49,11 +68,13 @@ pub fn load_https_acceptor(
         .map_err(|error| create_error(chain_path, error))?;
     let key =
         PrivateKeyDer::from_pem_file(key_path).map_err(|error| create_error(key_path, error))?;
-    build_https_acceptor((chain, key))
+    build_https_acceptor(create_fixed_resolver((chain, key))?)
 }
 
 /// Common proxies offer only TLS 1.2 to their upstream servers by default.
-fn build_https_acceptor(identity: Identity) -> Result<TlsAcceptor, TransportError> {
+fn build_https_acceptor(
+    identity: Arc<dyn ResolvesServerCert>,
+) -> Result<TlsAcceptor, TransportError> {
     let mut config =
         build_server_config(identity, WebPkiClientVerifier::no_client_auth(), &[&TLS13, &TLS12])?;
     config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
@@ -72,11 +93,27 @@ pub fn create_https_connector(credentials: &Credentials) -> Result<TlsConnector,
 pub(crate) fn create_server_config(
     credentials: &Credentials,
 ) -> Result<ServerConfig, TransportError> {
-    let roots = create_root_store(credentials)?;
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
+    let resolver = create_fixed_resolver(parse_identity(credentials)?)?;
+    build_server_config(resolver, create_verifier(credentials)?, &[&TLS13])
+}
+
+/// It accepts the certificates of nodes too.
+pub(crate) fn create_verifier(
+    credentials: &Credentials,
+) -> Result<Arc<dyn ClientCertVerifier>, TransportError> {
+    WebPkiClientVerifier::builder_with_provider(create_root_store(credentials)?, create_provider())
         .build()
-        .map_err(TransportError::from_credentials_error)?;
-    build_server_config(parse_identity(credentials)?, verifier, &[&TLS13])
+        .map_err(TransportError::from_credentials_error)
+}
+
+fn create_certified_key((chain, key): Identity) -> Result<CertifiedKey, TransportError> {
+    Ok(CertifiedKey::from_der(chain, key, &create_provider())?)
+}
+
+fn create_fixed_resolver(
+    identity: Identity,
+) -> Result<Arc<dyn ResolvesServerCert>, TransportError> {
+    Ok(Arc::new(SingleCertAndKey::from(create_certified_key(identity)?)))
 }
 
 pub(crate) fn create_client_config(
@@ -92,14 +129,14 @@ pub(crate) fn create_client_config(
 }
 
 fn build_server_config(
-    (chain, key): Identity,
+    resolver: Arc<dyn ResolvesServerCert>,
     verifier: Arc<dyn ClientCertVerifier>,
     versions: &[&'static SupportedProtocolVersion],
 ) -> Result<ServerConfig, TransportError> {
     let mut config = ServerConfig::builder_with_provider(create_provider())
         .with_protocol_versions(versions)?
         .with_client_cert_verifier(verifier)
-        .with_single_cert(chain, key)?;
+        .with_cert_resolver(resolver);
     config.ignore_client_order = true;
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -125,7 +162,9 @@ fn create_provider() -> Arc<CryptoProvider> {
 
 fn create_root_store(credentials: &Credentials) -> Result<Arc<RootCertStore>, TransportError> {
     let mut roots = RootCertStore::empty();
-    roots.add(parse_certificate(&credentials.authority_pem)?)?;
+    for certificate in CertificateDer::pem_slice_iter(credentials.authority_pem.as_bytes()) {
+        roots.add(certificate.map_err(TransportError::from_credentials_error)?)?;
+    }
     Ok(Arc::new(roots))
 }
 

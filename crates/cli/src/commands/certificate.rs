@@ -1,14 +1,17 @@
 //! `mergeledger certificate`.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
 use mergeledger_client::{AdminCommand, Client};
 use mergeledger_protocol::{client::REVOCATION_LEASE, config::CertificateRecord};
+use mergeledger_transport::CERTIFICATE_LIFETIME;
 use mergeledger_types::Role;
 use serde_json::json;
 
-use crate::deployment::{Deployment, DeploymentOption, create_profile, write_secret_toml};
+use crate::deployment::{
+    Deployment, DeploymentOption, create_profile, renew_files, write_secret_toml,
+};
 use crate::exit::{CommandResult, ExitStatus, run_admin_command};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -41,14 +44,40 @@ pub enum Arguments {
         #[command(flatten)]
         deployment: DeploymentOption,
     },
+    /// Replace the keys and certificates in node files and profiles; it needs no running cluster
+    Renew {
+        /// [default: all in the deployment]
+        files: Vec<PathBuf>,
+        /// At most the default [default: 730d]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        valid_for: Option<Duration>,
+        #[command(flatten)]
+        deployment: DeploymentOption,
+    },
     /// List the issued and the revoked client certificates
     List(DeploymentOption),
 }
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
-    let client = options.connect_client().await?;
     match arguments {
+        Arguments::Renew { mut files, valid_for, deployment } => {
+            let lifetime = valid_for.unwrap_or(CERTIFICATE_LIFETIME);
+            ensure!(
+                !lifetime.is_zero() && lifetime <= CERTIFICATE_LIFETIME,
+                "--valid-for must be above 0 and at most 730d, got {lifetime:?}"
+            );
+            let deployment = deployment.resolve_deployment(options);
+            let authority =
+                deployment.load_authority(options.load_profile()?.credentials.cluster_id)?;
+            if files.is_empty() {
+                files = deployment.list_renewable_files(&authority);
+            }
+            renew_files(&authority, &files, lifetime)?;
+            let text = format!("renewed {} files; copy them to their machines", files.len());
+            print_result(options, &json!({"files": files}), text)?;
+        }
         Arguments::Issue { name, scope, hosts, output, deployment } => {
+            let client = options.connect_client().await?;
             let (role, scope) = scope.resolve_scope()?;
             ensure!(hosts.is_empty() || scope.is_none(), "--host takes --role admin, and no scope");
             let record = CertificateRecord { name: name.clone(), role, scope };
@@ -73,12 +102,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             print_result(options, &value, format!("wrote the profile {}", path.display()))?;
         }
         Arguments::List(deployment) => {
+            let client = options.connect_client().await?;
             let certificates =
                 list_certificates(&client, &deployment.resolve_deployment(options)).await?;
             let table = format_credentials(&certificates);
             print_result(options, &json!({"certificates": certificates}), table)?;
         }
         Arguments::Revoke { name, unlisted, deployment } => {
+            let client = options.connect_client().await?;
             let certificates =
                 list_certificates(&client, &deployment.resolve_deployment(options)).await?;
             ensure!(

@@ -36,6 +36,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         "a gateway's profile needs the role admin, but has {}",
         role.map_or("a scope", Role::as_str)
     );
+    let credentials = profile.credentials.clone();
     let tls = select_tls_acceptor(&arguments, &profile.credentials)?;
     let client_options = options.create_client_options();
     // The block interval is unknown until the gateway connects.
@@ -45,7 +46,8 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let server = GatewayServer {
         listen_address: arguments.listen,
         tls,
-        api: HttpApi { router: gateway.create_router(), registry: gateway.create_registry() },
+        api: HttpApi { router: gateway.create_router(), registry: gateway.create_registry() }
+            .with_certificate_metric(&credentials)?,
         drain_timeout: BODY_TIMEOUT.saturating_add(max_request_timeout),
     };
     let check_readiness =

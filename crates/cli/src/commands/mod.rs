@@ -5,6 +5,7 @@ mod archive;
 mod asset;
 mod audit;
 mod audit_log;
+mod authority;
 mod backup;
 mod bench;
 mod bootstrap;
@@ -96,9 +97,12 @@ pub enum Command {
     /// Manage the bearer tokens of the HTTP API
     #[command(subcommand)]
     Token(token::Arguments),
-    /// Issue, list and revoke client certificates
+    /// Issue, list, renew and revoke certificates
     #[command(subcommand)]
     Certificate(certificate::Arguments),
+    /// Rotate the certificate authority, without a restart
+    #[command(subcommand)]
+    Authority(authority::Arguments),
     /// Check at one block that limits hold, supply is conserved and replicas agree
     Audit(audit::Arguments),
     /// List who changed credentials, assets and membership, and when
@@ -157,6 +161,7 @@ impl Command {
             Self::Export(arguments) => export::run_command(options, arguments).await,
             Self::Token(arguments) => token::run_command(options, arguments).await,
             Self::Certificate(arguments) => certificate::run_command(options, arguments).await,
+            Self::Authority(arguments) => authority::run_command(options, arguments).await,
             Self::AuditLog => audit_log::run_command(options).await,
             Self::Audit(arguments) => audit::run_command(options, arguments).await,
             Self::Bench(arguments) => bench::run_command(options, &arguments).await,

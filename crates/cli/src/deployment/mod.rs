@@ -4,6 +4,7 @@
 
 mod bootstrap;
 mod hosts;
+mod renewal;
 mod restore;
 mod rows;
 mod topology;
@@ -16,11 +17,12 @@ use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{ClusterConfig, Profile};
 use mergeledger_protocol::config::CertificateRecord;
 use mergeledger_server::NodeFile;
-use mergeledger_transport::{CertificateAuthority, parse_secret_toml};
+use mergeledger_transport::{CertificateAuthority, Credentials, parse_secret_toml};
 use mergeledger_types::{ClusterId, NodeId, Principal, Role};
 use serde::Serialize;
 
 pub use self::hosts::{ensure_one_row_per_host, iter_colocated_nodes};
+pub use self::renewal::renew_files;
 pub use self::restore::{RestoreOptions, describe_origin};
 pub use self::topology::{MAX_BLOCK_INTERVAL, NodeSpecification, Topology};
 use crate::durable_file::{create_directory, create_file, replace_file};
@@ -172,16 +174,14 @@ impl Deployment {
 
     /// Returns the certificates of the profiles in the directory.
     pub fn list_certificates(&self) -> Vec<CertificateRecord> {
-        let entries = std::fs::read_dir(self.directory.join(".")).into_iter().flatten().flatten();
-        let paths = entries.map(|entry| entry.path());
-        let read_record = |path| match Profile::load(path).ok()?.credentials.get_principal().ok()? {
+        let read_record = |(_, credentials): (_, Credentials)| match credentials
+            .get_principal()
+            .ok()?
+        {
             Principal::Client { name, role } => Some(CertificateRecord { name, role, scope: None }),
             Principal::Node(_) | Principal::ScopedClient { .. } => None,
         };
-        paths
-            .filter(|path| path.extension() == Some("toml".as_ref()))
-            .filter_map(read_record)
-            .collect()
+        self.list_credentials().into_iter().filter_map(read_record).collect()
     }
 
     pub fn load_authority(&self, cluster_id: ClusterId) -> anyhow::Result<CertificateAuthority> {

@@ -42,6 +42,7 @@ mod releases;
 mod request_checks;
 mod resources;
 mod restore_chains;
+mod rotation;
 mod scopes;
 mod scrub;
 mod session_reads;

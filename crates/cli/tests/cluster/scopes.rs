@@ -258,7 +258,8 @@ fn every_route_needs_exactly_its_actions_and_ranges() {
 }
 
 /// They take no client profile, or make only requests that other cases cover.
-const COMMANDS_WITHOUT_CASES: [&str; 13] = [
+const COMMANDS_WITHOUT_CASES: [&str; 14] = [
+    "authority",
     "demo",
     "local",
     "init",

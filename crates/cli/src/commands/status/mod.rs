@@ -11,6 +11,7 @@ use serde::Serialize;
 use self::activity::Activity;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::health::{ClusterHealth, ClusterState};
+use crate::node_certificates::{ExpiringCertificate, list_expiring_certificates};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
@@ -31,14 +32,39 @@ struct WatchReport<'a> {
     activity: &'a Activity,
 }
 
+#[derive(Serialize)]
+struct StatusReport<'a> {
+    #[serde(flatten)]
+    health: &'a ClusterHealth,
+    /// Within 30 days.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    expiring_certificates: Vec<ExpiringCertificate>,
+}
+
+impl std::fmt::Display for StatusReport<'_> {
+    fn fmt(&self, output: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        for ExpiringCertificate { name, expires_at } in &self.expiring_certificates {
+            writeln!(
+                output,
+                "Expiry      the certificate of {name} ends at {expires_at}; run `mergeledger certificate renew`"
+            )?;
+        }
+        self.health.fmt(output)
+    }
+}
+
 /// Fails if the cluster is unavailable, but not if it is merely degraded.
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
-    let health = ClusterHealth::fetch_with_indexer(&client).await;
+    let (health, certificates) = tokio::join!(
+        ClusterHealth::fetch_with_indexer(&client),
+        list_expiring_certificates(options, &client)
+    );
     if arguments.watch {
         return watch_cluster(options, &client, health).await;
     }
-    print_result(options, &health, &health)?;
+    let report = StatusReport { health: &health, expiring_certificates: certificates? };
+    print_result(options, &report, &report)?;
     Ok(ExitStatus::from_success(health.state != ClusterState::Unavailable))
 }
 

@@ -1,0 +1,77 @@
+//! The certificates that running nodes present, and the warnings of `status` about their expiry.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use futures_util::future::join_all;
+use mergeledger_client::{Client, ClusterConfig};
+use mergeledger_protocol::client::{Request, RequestFrame};
+use mergeledger_protocol::{MAX_FRAME_BYTES, PROTOCOL_VERSIONS, encode};
+use mergeledger_schema::format_timestamp;
+use mergeledger_transport::{Credentials, Endpoint, Purpose};
+use mergeledger_types::{NodeId, Principal};
+use serde::Serialize;
+
+use crate::deployment::Deployment;
+use crate::options::GlobalOptions;
+
+const WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+/// `status` reports an unreachable node by itself.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the expiry of each node's certificate, if the node also accepts `credentials`.
+pub async fn read_node_expiries(
+    credentials: &Credentials,
+    config: &ClusterConfig,
+    timeout: Duration,
+) -> anyhow::Result<Vec<(NodeId, anyhow::Result<SystemTime>)>> {
+    let endpoint = Endpoint::new(credentials, PROTOCOL_VERSIONS, MAX_FRAME_BYTES)?;
+    let read_expiry = async |address: &str| {
+        let mut connection = endpoint.connect(address, Purpose::Client).await?;
+        // In TLS 1.3, a server rejects a certificate after the client's handshake has ended.
+        let frame = RequestFrame { requests: vec![(0, Request::Ping)], ..RequestFrame::default() };
+        connection.writer.write_frame(&encode(&frame)).await?;
+        connection.reader.read_frame().await?.context("the node closed the connection")?;
+        anyhow::Ok(connection.reader.read_remote_expiry()?)
+    };
+    let reads = config.nodes.iter().map(async |node| {
+        let result = tokio::time::timeout(timeout, read_expiry(&node.address)).await;
+        (node.id, result.context("the node did not answer").flatten())
+    });
+    Ok(join_all(reads).await)
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct ExpiringCertificate {
+    pub name: String,
+    pub expires_at: String,
+}
+
+/// Covers the running nodes, the caller's profile, and the unrevoked profiles in its directory.
+pub async fn list_expiring_certificates(
+    options: &GlobalOptions,
+    client: &Client,
+) -> anyhow::Result<Vec<ExpiringCertificate>> {
+    let (own_credentials, config) =
+        (options.load_profile()?.credentials, client.get_cached_config());
+    let nodes = read_node_expiries(&own_credentials, &config, STATUS_TIMEOUT).await?.into_iter();
+    let nodes = nodes.filter_map(|(node, expiry)| Some((Principal::Node(node), expiry.ok()?)));
+    let directory = own_credentials.path.as_deref().and_then(std::path::Path::parent);
+    let deployment = Deployment { directory: directory.unwrap_or(".".as_ref()).to_owned() };
+    let files = deployment.list_credentials().into_iter().map(|(_, credentials)| credentials);
+    let profiles = (files.chain([own_credentials.clone()]))
+        .filter(|credentials| credentials.cluster_id == config.cluster_id)
+        .filter_map(|credentials| {
+            credentials.get_principal().ok().zip(credentials.read_expiry().ok())
+        })
+        .filter(|(it, _)| !matches!(it, Principal::Node(_)) && !config.is_certificate_revoked(it));
+    let deadline = SystemTime::now() + WARNING_PERIOD;
+    let create_entry = |(principal, expiry): (Principal, SystemTime)| {
+        let unix_time = expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let expires_at = format_timestamp(unix_time.as_micros() as u64);
+        (expiry < deadline).then(|| ExpiringCertificate { name: principal.get_name(), expires_at })
+    };
+    let entries =
+        std::collections::BTreeSet::from_iter(nodes.chain(profiles).filter_map(create_entry));
+    Ok(entries.into_iter().collect())
+}
