@@ -24,3 +24,17 @@ Nothing recorded which token did it. Opening a wallet with a ceiling needed `adm
 
 A ledger-wide ID has 60 bits beside its millisecond. At 2M payments/s in one namespace, that expects one collision in 18 years, which is `id_conflict` unless the bodies are equal.
 IDs that differ only in their low 60 bits never collide.
+
+## Renewal and rotation
+
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| An endpoint compares its file's inode and time at each new connection | A signal, or a watcher task | One mechanism covers nodes, gateways, indexers and Rust clients. It does not cover systemd's `LoadCredential`, which copies the file. |
+| A reader verifies its remote's certificate again every 5 s | Only the handshake | A connection of a leaked authority would outlive its retirement. |
+| Three steps, each checked by a handshake with every node | A cross-signed authority | It is no shorter, because the old root must still be removed everywhere. |
+| A renewal verifies the old certificate at its own expiry time | Trusting the file | A caller could hand in a self-made profile with the role `admin`. |
+
+## Known weakness
+
+A settlement's ID has 40 bits of a non-cryptographic hash of its parent and key. A caller who knows both of another's future settlement can search for a payment and a key of its own with
+that ID. The other's settlement then gets `id_conflict`, and needs a new key. This follows from the format, and was not tried.
