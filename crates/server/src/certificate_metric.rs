@@ -5,8 +5,7 @@ use std::time::SystemTime;
 use mergeledger_transport::{Credentials, Reloading, TransportError};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::{MetricType, gauge::ConstGauge};
-
-use crate::HttpApi;
+use prometheus_client::registry::Registry;
 
 #[derive(Debug)]
 struct RemainingValidity(Reloading<SystemTime>);
@@ -22,14 +21,12 @@ impl EncodeMetric for RemainingValidity {
     }
 }
 
-impl HttpApi {
-    pub fn with_certificate_metric(
-        mut self,
-        credentials: &Credentials,
-    ) -> Result<Self, TransportError> {
-        let metric = RemainingValidity(Reloading::new(credentials, Credentials::read_expiry)?);
-        let help = "The time until the certificate of this process expires";
-        self.registry.register("certificate_validity_seconds", help, metric);
-        Ok(self)
-    }
+pub(crate) fn create_certificate_registry(
+    credentials: &Credentials,
+) -> Result<Registry, TransportError> {
+    let metric = RemainingValidity(Reloading::new(credentials, Credentials::read_expiry)?);
+    let mut registry = Registry::with_prefix("mergeledger");
+    let help = "The time until the certificate of this process expires";
+    registry.register("certificate_validity_seconds", help, metric);
+    Ok(registry)
 }

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::routing::get;
-use mergeledger_transport::TlsAcceptor;
+use mergeledger_transport::{Credentials, TlsAcceptor};
 use tokio::time::timeout;
 
+use crate::certificate_metric::create_certificate_registry;
 use crate::connection_table::ConnectionTable;
 use crate::connection_threads::ConnectionThreads;
 use crate::http::{HttpApi, HttpRoutes, serve_http};
@@ -56,6 +57,7 @@ pub struct GatewayServer {
     pub listen_address: SocketAddr,
     pub tls: Option<TlsAcceptor>,
     pub api: HttpApi,
+    pub credentials: Credentials,
     /// The longest wait for the requests in progress after the stop signal.
     pub drain_timeout: Duration,
 }
@@ -67,17 +69,17 @@ impl GatewayServer {
         check_readiness: impl FnOnce() -> F + Clone + Send + Sync + 'static,
         stop_signal: impl Future<Output = ()>,
     ) -> Result<(), ServerError> {
-        let Self { listen_address, tls, api, drain_timeout } = self;
+        let Self { listen_address, tls, api, credentials, drain_timeout } = self;
         let registration = Registration::default();
         let check_registration = registration.clone();
         let get_readiness = async move || {
             check_registration.record_check().map_err(|reason| create_failure(&reason))?;
             check_readiness().await.map(|()| "ok\n").map_err(|reason| create_failure(&reason))
         };
-        let registry = Arc::new(api.registry);
+        let registries = Arc::new([create_certificate_registry(&credentials)?, api.registry]);
         let monitoring = create_liveness_router()
             .route("/readyz", get(get_readiness))
-            .route("/metrics", get(async move || create_metrics_response(&[&registry])));
+            .route("/metrics", get(async move || create_metrics_response(&registries.each_ref())));
         let is_stopping = Arc::clone(&registration.is_stopping);
         let routes = HttpRoutes { monitoring, api: api.router, is_stopping };
         let threads = ConnectionThreads::start()?;

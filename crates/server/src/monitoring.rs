@@ -24,6 +24,7 @@ pub(crate) struct Monitor {
     pub inputs: InputSender,
     pub row: u8,
     pub api_registry: Arc<Registry>,
+    pub certificate_registry: Arc<Registry>,
 }
 
 impl Monitor {
@@ -54,7 +55,11 @@ async fn get_readiness(State(monitor): State<Monitor>) -> Result<&'static str, F
 
 async fn get_metrics(State(monitor): State<Monitor>) -> Result<Response, Failure> {
     let node_registry = create_node_registry(&monitor.get_status().await?, monitor.row);
-    Ok(create_metrics_response(&[&node_registry, &monitor.api_registry]))
+    Ok(create_metrics_response(&[
+        &node_registry,
+        &monitor.certificate_registry,
+        &monitor.api_registry,
+    ]))
 }
 
 pub(crate) fn create_liveness_router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -15,6 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::{create_restorer, spawn_uploader};
+use crate::certificate_metric::create_certificate_registry;
 use crate::connection_table::ConnectionTable;
 use crate::driver::Driver;
 use crate::http::{HttpApi, HttpRoutes, serve_http};
@@ -174,8 +175,9 @@ fn start_http(
 ) -> Result<(), ServerError> {
     let _context = runtime.enter();
     let row = file.genesis.find_node(file.id).map_or(0, |record| record.row);
-    let api = api.with_certificate_metric(&file.credentials)?;
-    let monitor = Monitor { inputs, row, api_registry: Arc::new(api.registry) };
+    let certificate_registry = Arc::new(create_certificate_registry(&file.credentials)?);
+    let monitor =
+        Monitor { inputs, row, certificate_registry, api_registry: Arc::new(api.registry) };
     let routes = HttpRoutes {
         monitoring: monitor.create_router(),
         api: api.router,

@@ -46,8 +46,8 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let server = GatewayServer {
         listen_address: arguments.listen,
         tls,
-        api: HttpApi { router: gateway.create_router(), registry: gateway.create_registry() }
-            .with_certificate_metric(&credentials)?,
+        api: HttpApi { router: gateway.create_router(), registry: gateway.create_registry() },
+        credentials,
         drain_timeout: BODY_TIMEOUT.saturating_add(max_request_timeout),
     };
     let check_readiness =
