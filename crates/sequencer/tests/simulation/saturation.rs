@@ -28,20 +28,28 @@ fn cluster_recovers_after_all_voters_restart() {
     println!("recovery took {:?}", cluster.wait_for_progress(from_secs(10)));
 }
 
+/// The gap runs from the last pushed cut, so it depends on the pause's phase. The worst one holds back a
+/// cut that is being committed.
 #[test]
 fn short_pause_of_the_leader_delays_cuts_by_little_more_than_the_pause() {
+    const INTERVAL_MICROS: u64 = 200_000;
     let mut cluster = start_cluster();
-    let leader = cluster.get_leader();
-    cluster.reset_counters();
-    cluster.wait_for_progress(from_secs(1));
-    cluster.run_for(from_millis(140));
-    cluster.pause_process(leader);
-    cluster.run_for(from_millis(200));
-    cluster.resume_process(leader);
-    cluster.run_for(from_secs(2));
-    let longest_gap = cluster.get_longest_cut_gap(&[]);
-    println!("the longest cut gap around a pause of 200 ms is {longest_gap:?}");
-    assert!(longest_gap < from_millis(450));
+    for (phase_millis, max_gap_millis) in [(180, 450), (5, 500)] {
+        cluster.wait_for_progress(from_secs(1));
+        let (leader, delay_micros) =
+            (cluster.get_leader(), INTERVAL_MICROS - cluster.get_unix_micros() % INTERVAL_MICROS);
+        cluster.reset_counters();
+        cluster.run_for(Duration::from_micros(delay_micros) + from_millis(phase_millis));
+        cluster.pause_process(leader);
+        cluster.run_for(from_millis(200));
+        cluster.resume_process(leader);
+        cluster.run_for(from_secs(2));
+        let longest_gap = cluster.get_longest_cut_gap(&[]);
+        println!(
+            "a pause of 200 ms from {phase_millis} ms after a cut leaves a gap of {longest_gap:?}"
+        );
+        assert!(longest_gap < from_millis(max_gap_millis));
+    }
 }
 
 #[test]
