@@ -3,15 +3,13 @@
 mod concatenation;
 mod planned;
 
-use std::hint::select_unpredictable;
-
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, BodyView, Leg, MAX_AMOUNT, ShardCount, ShardId};
 
 pub use self::planned::PlannedDeltas;
 use crate::delta::{Delta, DemandKind, Key, collect_deltas, compute_netted_amounts, split_leg};
 use crate::demand::{DemandAmounts, DemandClass, DemandKey, Demands, LimitDemand, WideAmounts};
-use crate::hash::{HashSeed, hash_key};
+use crate::hash::{HashSeed, find_first_uses};
 use crate::message::{EntryOffsets, Messages};
 use crate::options::ExecutionOptions;
 use crate::priority::{Rank, Tier};
@@ -208,29 +206,19 @@ fn merge_last_link(keys: &mut Vec<DemandKey>, links: &mut Vec<DeltaLink>, first_
 /// Takes the key of each link. Keeps the first use of each key, and sets the links' demand indices.
 #[inline(never)]
 fn number_demands(keys: &mut Vec<DemandKey>, links: &mut [DeltaLink], seed: HashSeed) {
-    const SLOTS_PER_LINK: usize = 4;
-    let link_keys = &mut keys[..links.len()];
-    // A slot is 0, or 1 + a demand index.
-    let (mut slots, mut key_count) = (vec![0u32; links.len() * SLOTS_PER_LINK], 0);
-    for (index, link) in links.iter_mut().enumerate() {
-        let key = link_keys[index];
-        let hash = hash_key(key.account.0, key.class.0, seed);
-        let mut slot_index = (((hash >> 32) * slots.len() as u64) >> 32) as usize;
-        link_keys[key_count as usize] = key;
-        // Only a collision takes a branch, because it is unpredictable which keys are new.
-        let number = loop {
-            let slot = slots[slot_index];
-            let number = select_unpredictable(slot == 0, key_count + 1, slot);
-            if link_keys[number as usize - 1] == key {
-                break number;
-            }
-            std::hint::cold_path();
-            slot_index = (slot_index + 1) % slots.len();
-        };
-        (slots[slot_index], link.demand_index) = (number, number - 1);
-        key_count = key_count.max(number);
+    let first_uses = find_first_uses(keys, |key| [key.account.0, key.class.0], seed);
+    let (link_keys, links) = (&mut keys[..first_uses.len()], &mut links[..first_uses.len()]);
+    let mut key_count = 0;
+    for (index, &first_use) in first_uses.iter().enumerate() {
+        // Without a branch, because it is unpredictable which keys are new.
+        links[index].demand_index = key_count as u32;
+        link_keys[key_count] = link_keys[index];
+        key_count += usize::from(first_use as usize == index);
     }
-    keys.truncate(key_count as usize);
+    for (index, &first_use) in first_uses.iter().enumerate() {
+        links[index].demand_index = links[first_use as usize].demand_index;
+    }
+    keys.truncate(key_count);
 }
 
 /// Only an account whose bit is on both sides of a payment can be netted.
