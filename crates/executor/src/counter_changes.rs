@@ -11,7 +11,7 @@ use mergeledger_types::{Account, PeriodUsage};
 use crate::index_column::{IndexColumn, encode_indices};
 use crate::table::{AccountIndex, decode_signed, encode_signed};
 
-const COUNTER_COUNT: usize = 10;
+pub const COUNTER_COUNT: usize = 10;
 
 /// What payments change in an account, besides its balance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,7 +50,7 @@ impl Counters {
     }
 
     #[inline(always)]
-    fn from_words(words: [u64; COUNTER_COUNT]) -> Self {
+    pub fn from_words(words: [u64; COUNTER_COUNT]) -> Self {
         let [held, day, amounts @ .., debit_count, credit_count, day_start, month_start] = words;
         let period_usage = PeriodUsage {
             debit_start_overrides_micros: [day_start, month_start],

@@ -26,7 +26,7 @@ use crate::sort::{convert_counts_to_offsets, sort_by_radix};
 use crate::staged_limits::StagedLimits;
 use crate::table::{
     AccountIndex, AccountTable, CACHED_ACCOUNT_COUNT, FoundAccount, MAX_USAGE_COUNT, Record,
-    prefetch_lines, prefetch_value,
+    prefetch_value,
 };
 use crate::usage::{LargeAmounts, Usage, UsageExtension, UsageExtensions, UsedAmounts};
 
@@ -400,13 +400,7 @@ impl Owner {
         let mut counter_changes = Vec::with_capacity(extensions.get_capacity());
         for order in order.chunks(CACHED_ACCOUNT_COUNT) {
             let (first_change, first_counter_change) = (change_count, counter_changes.len());
-            for &(_, usage_index) in order {
-                prefetch_value(&usages[usage_index as usize]);
-                extensions
-                    .find_extension(usage_index as usize)
-                    .into_iter()
-                    .for_each(prefetch_lines);
-            }
+            extensions.prefetch_extensions(order.iter().map(|entry| entry.1 as usize));
             let collect_change = |&(_, usage_index): &(_, u32), account: FoundAccount| {
                 let usage = &usages[usage_index as usize];
                 let amounts = usage.get_amounts(&large_amounts);

@@ -118,13 +118,12 @@ impl SettlementPlan {
                 _ => {
                     let settlement = get_settlement(worklist, position);
                     if sole_flags.next() == Some(true)
-                        && find_scope(input.actors, worklist, position).is_none()
                         && let Some(hold) = holds.find_hold(settlement.parent)
                         && timestamp_micros < hold.expires_at_micros
                     {
                         plan.admit_sole_settlement(
                             (position, item.age),
-                            settlement,
+                            (settlement, find_scope(input.actors, worklist, position)),
                             hold,
                             &mut deltas,
                         )
@@ -192,12 +191,15 @@ impl SettlementPlan {
     fn admit_sole_settlement(
         &mut self,
         payment @ (position, _): (Position, u8),
-        settlement: &Settlement,
+        (settlement, scope): (&Settlement, Option<&Scope>),
         hold: OpenHold,
         deltas: &mut PlannedDeltas,
     ) -> Result<(), RefusalReason> {
         let mut state = hold.to_state();
-        let legs = state.plan_settlement(settlement, self.timestamp_micros)?;
+        let legs = match scope {
+            Some(scope) => scope.plan_settlement(&state, settlement, self.timestamp_micros),
+            None => state.plan_settlement(settlement, self.timestamp_micros),
+        }?;
         let void_link = deltas.add_settlement(payment, &settlement.action, &state, &legs);
         state.apply_legs(&settlement.action, &legs);
         let change = compute_hold_change(hold, &state).expect("a commit changes its hold");

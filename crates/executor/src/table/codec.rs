@@ -1,8 +1,8 @@
 //! The encoding of consecutive accounts, shared by checkpoints and effects.
 //!
 //! It is the account count, and then for each chunk the columns of ID, balance, floor, asset and
-//! flags, followed by the [`Details`], the period limits and usage, and the held amount, of each
-//! account that has them.
+//! flags, followed by the [`WalletWords`] of the accounts with period limits or held funds, as columns,
+//! and by the [`Details`] of each account that has them.
 
 use std::ops::Range;
 
@@ -15,7 +15,9 @@ use super::record::{
     CREDITS_FROZEN, DEBITS_FROZEN, FLAG_MASK, HAS_CEILING, HAS_CREDIT_CAP, HAS_DEBIT_CAP, HAS_HELD,
     HAS_PERIODS,
 };
+use super::wallet_words::{WalletColumns, WalletWords, encode_wallet_columns};
 use super::{AccountIndex, AccountTable};
+use crate::counter_changes::Counters;
 
 /// Keeps a chunk in the L1 cache for all columns, and confines the width of an outlier to it.
 const CHUNK_ACCOUNT_COUNT: usize = 512;
@@ -23,6 +25,7 @@ const CHUNK_ACCOUNT_COUNT: usize = 512;
 /// The encoded flags are those of the record, except for these two.
 const HAS_ENCODED_REFERENCE: u32 = HAS_HELD;
 const HAS_ENCODED_HELD: u32 = FLAG_MASK + 1;
+const HAS_WALLET_WORDS: u32 = HAS_PERIODS | HAS_ENCODED_HELD;
 const HAS_DETAILS: u32 = HAS_CEILING | HAS_DEBIT_CAP | HAS_CREDIT_CAP | HAS_ENCODED_REFERENCE;
 
 /// A field without its flag is 0.
@@ -59,22 +62,30 @@ impl AccountTable {
     pub fn encode_accounts(&self, indices: Range<AccountIndex>, output: &mut Vec<u8>) {
         encode_into(&indices.len(), output);
         let mut first_index = indices.start as usize;
+        let (mut flags, mut wallets) = (Vec::new(), Vec::new());
         for chunk in self.records[first_index..indices.end as usize].chunks(CHUNK_ACCOUNT_COUNT) {
             encode_column(chunk.iter().map(|record| record.id), output);
             encode_column(chunk.iter().map(|record| encode_signed(record.balance)), output);
             encode_column(chunk.iter().map(|record| encode_signed(record.floor)), output);
             encode_column(chunk.iter().map(|record| u64::from(record.asset)), output);
             let chunk_indices = first_index..first_index + chunk.len();
-            encode_column(
-                chunk_indices.clone().map(|index| self.encode_flags(index).into()),
-                output,
-            );
-            for index in chunk_indices {
-                self.encode_optional_fields(index, output);
+            flags.clear();
+            flags.extend(chunk_indices.clone().map(|index| self.encode_flags(index)));
+            encode_column(flags.iter().map(|&flags| flags.into()), output);
+            let select_indices = |mask: u32| {
+                chunk_indices.clone().zip(&flags).filter(move |it| it.1 & mask != 0).map(|it| it.0)
+            };
+            wallets.clear();
+            wallets.extend(select_indices(HAS_WALLET_WORDS).map(|it| self.get_wallet_words(it)));
+            encode_wallet_columns(&wallets, output);
+            for index in select_indices(HAS_DETAILS) {
+                encode_into(&Details::new(&self.get_account(index as AccountIndex)), output);
             }
+            self.verify_accounts(
+                chunk_indices.start as AccountIndex..chunk_indices.end as AccountIndex,
+            );
             first_index += chunk.len();
         }
-        self.verify_accounts(indices);
     }
 
     #[inline(always)]
@@ -86,20 +97,12 @@ impl AccountTable {
     }
 
     #[inline(always)]
-    fn encode_optional_fields(&self, index: usize, output: &mut Vec<u8>) {
-        let flags = self.encode_flags(index);
-        if flags & (HAS_DETAILS | HAS_PERIODS | HAS_ENCODED_HELD) == 0 {
-            return;
-        }
-        let account = self.get_account(index as AccountIndex);
-        if flags & HAS_DETAILS != 0 {
-            encode_into(&Details::new(&account), output);
-        }
-        if flags & HAS_PERIODS != 0 {
-            encode_into(&(account.limits.periods, account.period_usage), output);
-        }
-        if flags & HAS_ENCODED_HELD != 0 {
-            encode_into(&account.held, output);
+    fn get_wallet_words(&self, index: usize) -> WalletWords {
+        let record = self.records[index];
+        // With two inlined copies, the compiler removes the other limits from the common case.
+        match record.find_daily_debit_account(&self.details, &self.periods, index) {
+            Some(account) => WalletWords::new(&account),
+            None => WalletWords::new(&self.get_account(index as AccountIndex)),
         }
     }
 
@@ -122,19 +125,24 @@ impl AccountTable {
         let floors = Column::decode(input, account_count)?;
         let assets = Column::decode(input, account_count)?;
         let flags = Column::decode(input, account_count)?;
+        let has_wallet_words = |&row: &usize| flags.get_value(row) as u32 & HAS_WALLET_WORDS != 0;
+        let wallets =
+            WalletColumns::decode(input, (0..account_count).filter(has_wallet_words).count())?;
+        let mut wallet_rows = 0..;
         (0..account_count).for_each(|row| self.prefetch_id(AccountId(ids.get_value(row))));
         for row in 0..account_count {
             let flags = flags.get_value(row) as u32;
             let has_flag = |flag| flags & flag != 0;
             let Details { ceiling, block_caps, reference: [low, high] } =
                 if has_flag(HAS_DETAILS) { decode_prefix(input)? } else { Details::default() };
-            let (periods, period_usage) =
-                if has_flag(HAS_PERIODS) { decode_prefix(input)? } else { Default::default() };
+            let wallet_row = has_flag(HAS_WALLET_WORDS).then(|| wallet_rows.next()).flatten();
+            let (periods, Counters { held, period_usage }) =
+                wallet_row.map(|row| wallets.get_fields(row)).unwrap_or_default();
             let account = Account {
                 id: AccountId(ids.get_value(row)),
                 asset: AssetId(assets.get_value(row) as u32),
                 balance: decode_signed(balances.get_value(row)),
-                held: if has_flag(HAS_ENCODED_HELD) { decode_prefix(input)? } else { 0 },
+                held,
                 limits: Limits {
                     floor: decode_signed(floors.get_value(row)),
                     ceiling: if has_flag(HAS_CEILING) { ceiling } else { i64::MAX },

@@ -12,6 +12,7 @@ mod index;
 mod periods;
 mod prefetcher;
 mod record;
+mod wallet_words;
 
 use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
