@@ -89,15 +89,19 @@ impl<'a> Worklist<'a> {
         WorkItem { table, row: &table.get_rows()[index], age }
     }
 
-    /// Overlaps the cache misses of reading the bodies at `positions` that are no transfers.
-    pub fn prefetch_bodies(self, positions: impl Iterator<Item = Position> + Clone) {
+    /// Overlaps the cache misses of reading the bodies at `positions` that are no transfers. Returns
+    /// the number of settlements.
+    pub fn prefetch_bodies(self, positions: impl Iterator<Item = Position> + Clone) -> usize {
         let bodies = positions.filter_map(|position| self.get_item(position).get_other_body());
         bodies.clone().for_each(prefetch_lines);
+        let mut settlement_count = 0;
         for body in bodies {
             if let Body::Settlement(settlement) = body {
                 prefetch_lines(&**settlement);
+                settlement_count += 1;
             }
         }
+        settlement_count
     }
 
     /// Returns the table that holds `position`, and the index in it.

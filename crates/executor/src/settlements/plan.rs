@@ -24,6 +24,9 @@ const MIN_SHARD_EXPIRY_LIMIT: usize = 1 << 11;
 /// Per hold or settlement. A capture with a fee has four, and a hold one.
 const TYPICAL_LINK_COUNT: usize = 3;
 
+/// Their bodies and parents fit in the first-level cache.
+const PREFETCHED_OPERATION_COUNT: usize = 64;
+
 #[derive(Clone, Copy)]
 pub struct PlanInput<'a> {
     pub worklist: Worklist<'a>,
@@ -104,36 +107,32 @@ impl SettlementPlan {
         plan.prepared_changes.reserve(positions.len());
         plan.effects.hold_changes.reserve(positions.len() + positions.len() / 8);
         let mut deltas = PlannedDeltas::with_capacity(TYPICAL_LINK_COUNT * positions.len());
-        worklist.prefetch_bodies(positions.iter().copied());
         let parents = Vec::from_iter(positions.iter().filter_map(|&position| {
             Some(worklist.get_item(position).get_body().get_settlement()?.parent)
         }));
-        holds.prefetch_holds(parents.iter().copied());
-        let mut sole_flags = mark_unique_ids(&parents, input.seed).into_iter();
-        let mut settlements = Vec::new();
-        for &position in positions {
-            let item = worklist.get_item(position);
-            let result = match item.get_other_body() {
-                Some(Body::Hold(hold)) => plan.admit_hold(item, position, hold, &mut deltas),
-                _ => {
-                    let settlement = get_settlement(worklist, position);
-                    if sole_flags.next() == Some(true)
-                        && let Some(hold) = holds.find_hold(settlement.parent)
-                        && timestamp_micros < hold.expires_at_micros
-                    {
-                        plan.admit_sole_settlement(
-                            (position, item.age),
-                            (settlement, find_scope(input.actors, worklist, position)),
-                            hold,
-                            &mut deltas,
-                        )
-                    } else {
-                        settlements.push((settlement.parent, position));
+        let sole_flags = mark_unique_ids(&parents, input.seed);
+        let (mut settlement_count, mut settlements) = (0, Vec::new());
+        for positions in positions.chunks(PREFETCHED_OPERATION_COUNT) {
+            let new_count = worklist.prefetch_bodies(positions.iter().copied());
+            holds.prefetch_holds(parents[settlement_count..][..new_count].iter().copied());
+            for &position in positions {
+                let item = worklist.get_item(position);
+                let result = if let Some(Body::Hold(hold)) = item.get_other_body() {
+                    plan.admit_hold(item, position, hold, &mut deltas)
+                } else {
+                    let (parent, is_sole) =
+                        (parents[settlement_count], sole_flags[settlement_count]);
+                    settlement_count += 1;
+                    let is_preparable =
+                        |it: &OpenHold| is_sole && timestamp_micros < it.expires_at_micros;
+                    let Some(hold) = holds.find_hold(parent).filter(is_preparable) else {
+                        settlements.push((parent, position));
                         continue;
-                    }
-                }
-            };
-            dispositions.extend(result.err().map(|reason| (position, create_refusal(reason))));
+                    };
+                    plan.admit_sole_settlement(input, position, hold, &mut deltas)
+                };
+                dispositions.extend(result.err().map(|reason| (position, create_refusal(reason))));
+            }
         }
         plan.has_waiting_payment = free_hold_count > 0 && !plan.waiting_placements.is_empty();
         settlements.sort_unstable();
@@ -190,13 +189,14 @@ impl SettlementPlan {
     /// `hold` must not be due.
     fn admit_sole_settlement(
         &mut self,
-        payment @ (position, _): (Position, u8),
-        (settlement, scope): (&Settlement, Option<&Scope>),
+        PlanInput { worklist, actors, .. }: PlanInput,
+        position: Position,
         hold: OpenHold,
         deltas: &mut PlannedDeltas,
     ) -> Result<(), RefusalReason> {
-        let mut state = hold.to_state();
-        let legs = match scope {
+        let (settlement, mut state) = (get_settlement(worklist, position), hold.to_state());
+        let payment = (position, worklist.get_item(position).age);
+        let legs = match find_scope(actors, worklist, position) {
             Some(scope) => scope.plan_settlement(&state, settlement, self.timestamp_micros),
             None => state.plan_settlement(settlement, self.timestamp_micros),
         }?;
