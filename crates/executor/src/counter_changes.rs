@@ -9,6 +9,7 @@ use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_types::{Account, PeriodUsage};
 
 use crate::index_column::{IndexColumn, encode_indices};
+use crate::sort::sort_by_radix;
 use crate::table::{AccountIndex, decode_signed, encode_signed};
 
 pub const COUNTER_COUNT: usize = 10;
@@ -109,20 +110,25 @@ impl CounterChange {
     }
 }
 
-/// `changes` are sorted by account index.
+/// `changes` are of distinct accounts, in any order.
 pub fn encode_counter_changes(changes: &[CounterChange], output: &mut Vec<u8>) {
     if changes.is_empty() {
         return;
     }
-    encode_indices(changes.iter().map(|change| change.account_index), output);
+    // The changes are large, so only their positions are sorted.
+    let mut order = Vec::from_iter(changes.iter().map(|change| change.account_index).zip(0u32..));
+    let max_index = order.iter().map(|entry| entry.0).fold(0, AccountIndex::max);
+    sort_by_radix(&mut order, max_index + 1, |entry| entry.0);
+    encode_indices(order.iter().map(|entry| entry.0), output);
     let mut merged_differences = [0; COUNTER_COUNT];
     for change in changes {
         merged_differences.iter_mut().zip(change.differences).for_each(|(bits, it)| *bits |= it);
     }
     for (index, bits) in merged_differences.into_iter().enumerate() {
         // A column of zeros has the same bytes for every length.
-        let changes = if bits == 0 { &changes[..1] } else { changes };
-        let differences = changes.iter().map(|change| change.differences[index].cast_signed());
+        let order = if bits == 0 { &order[..1] } else { &order[..] };
+        let differences =
+            order.iter().map(|it| changes[it.1 as usize].differences[index].cast_signed());
         encode_column(differences.map(encode_signed), output);
     }
 }

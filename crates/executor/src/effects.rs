@@ -229,6 +229,7 @@ pub struct AccountChanges {
     pub new_limits: Vec<(AccountIndex, Limits)>,
     /// The table has these and `counter_changes` already.
     pub changes: Vec<BalanceChange>,
+    /// Unsorted.
     pub counter_changes: Vec<CounterChange>,
     /// See [`CapWindowChange::added_amounts`].
     pub capped_amounts: Vec<(AccountIndex, [u64; 2])>,

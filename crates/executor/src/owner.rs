@@ -391,20 +391,17 @@ impl Owner {
         let (mut created_accounts, mut checksum) = (Vec::new(), 0u64);
         table
             .encode_accounts(first_created_index..table.get_account_count(), &mut created_accounts);
-        // In this order, the changes are sorted, and the table is read from front to back.
-        let mut order = Vec::from_iter(usages.iter().map(|usage| usage.account_index).zip(0u32..));
-        sort_by_radix(&mut order, table.get_account_count(), |entry| entry.0);
         let mut changes = vec![BalanceChange::default(); usages.len()];
         let has_staged_limits = !staged_limits.is_empty();
         let (mut change_count, mut max_entry_count, mut capped_amounts) = (0, 0, Vec::new());
         let mut counter_changes = Vec::with_capacity(extensions.get_capacity());
-        for order in order.chunks(CACHED_ACCOUNT_COUNT) {
+        let mut usage_index = 0;
+        for usages in usages.chunks(CACHED_ACCOUNT_COUNT) {
             let (first_change, first_counter_change) = (change_count, counter_changes.len());
-            extensions.prefetch_extensions(order.iter().map(|entry| entry.1 as usize));
-            let collect_change = |&(_, usage_index): &(_, u32), account: FoundAccount| {
-                let usage = &usages[usage_index as usize];
+            let collect_change = |usage: &Usage, account: FoundAccount| {
                 let amounts = usage.get_amounts(&large_amounts);
-                let extension = extensions.find_extension(usage_index as usize);
+                let extension = extensions.find_extension(usage_index);
+                usage_index += 1;
                 let difference = if account.record.has_extended_limits()
                     || extension.is_some()
                     || has_staged_limits && staged_limits.may_have_update(account.index)
@@ -428,7 +425,7 @@ impl Owner {
                     change_count += 1;
                 }
             };
-            table.visit_records(order, |entry| entry.0, collect_change);
+            table.visit_records(usages, |usage| usage.account_index, collect_change);
             for change in &changes[first_change..change_count] {
                 table.update_checksum(change.account_index, change.difference);
             }
@@ -436,6 +433,8 @@ impl Owner {
             checksum = checksum.wrapping_add(table.apply_counter_changes(new_changes));
         }
         changes.truncate(change_count);
+        sort_by_radix(&mut changes, table.get_account_count(), |change| change.account_index);
+        capped_amounts.sort_unstable();
         let new_limits = staged_limits.into_updates();
         (
             AccountChanges {

@@ -6,7 +6,7 @@ use mergeledger_types::Account;
 
 use crate::delta::{DemandKind, Limit, Side};
 use crate::release::held_changes::HeldChange;
-use crate::table::{AccountIndex, prefetch_lines};
+use crate::table::AccountIndex;
 
 /// Exceeds every sum of a block's demands.
 const ABSENT_CAP: i128 = i128::MAX / 2;
@@ -73,12 +73,6 @@ impl UsageExtensions {
     pub fn reserve_extensions(&mut self, usage_count: usize) {
         self.numbers.resize(usage_count.max(self.numbers.len()), 0);
         self.extensions.reserve(usage_count.saturating_sub(self.extensions.len()));
-    }
-
-    pub fn prefetch_extensions(&self, usage_indices: impl Iterator<Item = usize>) {
-        if !self.extensions.is_empty() {
-            usage_indices.filter_map(|index| self.find_extension(index)).for_each(prefetch_lines);
-        }
     }
 
     pub fn get_capacity(&self) -> usize {
