@@ -334,3 +334,27 @@ fn resolve_guess(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::AssetId;
+
+    use super::*;
+
+    #[test]
+    fn account_with_daily_limits_a_ceiling_and_held_funds_takes_at_most_110_bytes() {
+        let periods =
+            PeriodLimits::new([Some(9), None, None, None], 0).with_count_limits([Some(3), None]);
+        let limits = Limits { ceiling: 100, periods, ..Limits::default() };
+        let mut table = AccountTable::new(HashSeed(1));
+        for id in 1..=1_000_000 {
+            let account = Account::new(AccountId(id), AssetId(1), 5, limits);
+            table.insert_account(&Account { held: 1, ..account });
+            let byte_count = table.get_memory_bytes() as u64;
+            assert!(
+                id < 500_000 || byte_count <= 110 * id,
+                "{id} accounts take {byte_count} bytes"
+            );
+        }
+    }
+}
