@@ -17,6 +17,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [period-limits](period-limits.md) | How do daily and monthly caps merge, reset and survive a restore? |
 | | [held-amounts](held-amounts.md) | How do held funds, refunds and daily counts merge at an account's owner? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
+| | [wallet-execution-cost](wallet-execution-cost.md) | Why did holds and daily limits take 20 times a transfer's time? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
 | | [cost-per-block](cost-per-block.md) | What does the event loop spend on a block and on a poll? |
 | | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |

@@ -13,7 +13,7 @@ A release must also restore a period's amount only if that amount has counted it
 | How do the rules differ? | A demand has one of five kinds, and a side has four limits. A group header states the kind, so a plain payment's bytes do not change. | Separate passes, as for sweeps: they add rounds to every block with a hold or a refund. |
 | How does a count merge? | A demand of several deltas, a renewal and a release state their number. The owner divides a count like any other limit. | Sending counts only for accounts with a limit: the requester does not know those. |
 | What does the record store? | The posted balance. `held` has its own array and a flag, so only accounts with held funds leave the plain path. | The available amount: every hold would change a balance, and every sum for the supply would need both fields. |
-| Which releases restore an amount? | The owner answers a `Capture` or `Void` demand with the times from which its amounts count. The requester compares each hold's time, and sends one sum. | Sending each hold's time: that is one record per shard and block of placement. Comparing dates: a hold from before the cap was added would restore what it never used. Limiting the restored amount to the day's holds: it is inexact, and a restore cannot sum it in any order. |
+| Which releases restore an amount? | The owner answers a `Void` demand ([at first also a `Capture`](wallet-execution-cost.md)) with the times from which its amounts count. The requester compares each hold's time, and sends one sum. | Sending each hold's time: that is one record per shard and block of placement. Comparing dates: a hold from before the cap was added would restore what it never used. Limiting the restored amount to the day's holds: it is inexact, and a restore cannot sum it in any order. |
 | Where are those times? | They follow from the date and the offset. Only an update that adds a debit cap or changes the offset stores one. | 16 bytes for every wallet. |
 | When can freed funds be used? | In the next block. So a settlement reserves nothing, and cannot fail for a limit. | Within the block: the owner learns the amounts only after its first grants, whose refusals are final. |
 | How do effects carry `held`? | As one more column of differences beside the period usage, so before-images, rewinds and checksums needed no new path. | A section of its own. |
