@@ -357,7 +357,10 @@ mod tests {
                 "row_count = 1\nmax_open_holds_per_shard = 16000001\nnodes = [{host = 'a'}]",
                 "at most 16000000",
             ),
-            ("min_block_interval = '1s'\nnodes = [{host = 'a'}]", "min_block_interval"),
+            (
+                "row_count = 1\nmin_block_interval = '1s'\nnodes = [{host = 'a'}]",
+                "min_block_interval",
+            ),
             ("block_interval = '0s'\nnodes = [{host = 'a'}]", "block_interval"),
             ("shard_count = 0\nnodes = [{host = 'a'}]", "nonzero"),
             ("nodes = [{host = 'a', rereplication_timeout = '0s'}]", "at least 1s"),
