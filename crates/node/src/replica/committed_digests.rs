@@ -4,7 +4,7 @@
 //! It has *matched* once its digest equals a committed one. Until then it neither executes, votes,
 //! serves nor writes a checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use mergeledger_protocol::digest::ShardDigest;
@@ -20,8 +20,9 @@ const MAX_COMMITTED_DIGEST_COUNT: usize = 1024;
 const MIN_OWN_DIGEST_COUNT: usize = 32;
 
 pub(super) struct CommittedDigests {
-    /// Of consecutive blocks, through the last finished one.
-    own: BTreeMap<BlockNumber, ShardDigest>,
+    /// Of consecutive blocks from `first_own_block`, through the last finished one.
+    own: VecDeque<ShardDigest>,
+    first_own_block: BlockNumber,
     /// The watermarks that the replica has not reached. A watermark has no digest if it is the first
     /// of a new or restored ledger, or the last of a release before 0.5.0, until a
     /// [poll](super::digest_poll) supplies one.
@@ -32,9 +33,12 @@ pub(super) struct CommittedDigests {
 }
 
 impl CommittedDigests {
-    pub fn new(checkpoint: (BlockNumber, ShardDigest), stored_block: BlockNumber) -> Self {
-        let (own, committed) = (BTreeMap::from([checkpoint]), BTreeMap::new());
-        Self { own, committed, stored_block, matched_block: None }
+    pub fn new(
+        (first_own_block, digest): (BlockNumber, ShardDigest),
+        stored_block: BlockNumber,
+    ) -> Self {
+        let (own, committed) = (VecDeque::from([digest]), BTreeMap::new());
+        Self { own, first_own_block, committed, stored_block, matched_block: None }
     }
 
     pub fn record_own_digest(
@@ -42,9 +46,11 @@ impl CommittedDigests {
         (block, digest): (BlockNumber, ShardDigest),
         watermark: BlockNumber,
     ) -> Result<(), ShardError> {
-        self.own.insert(block, digest);
+        assert_eq!(block, self.first_own_block + self.own.len() as u64, "block of an own digest");
+        self.own.push_back(digest);
         let first_block = watermark.min(block.saturating_sub(MIN_OWN_DIGEST_COUNT as u64));
-        self.own.extract_if(..first_block, |_, _| true).for_each(drop);
+        self.own.drain(..first_block.saturating_sub(self.first_own_block.0).0 as usize);
+        self.first_own_block = self.first_own_block.max(first_block);
         self.compare_block(block)
     }
 
@@ -62,7 +68,7 @@ impl CommittedDigests {
     }
 
     fn compare_block(&mut self, block: BlockNumber) -> Result<(), ShardError> {
-        let Some(&own) = self.own.get(&block) else { return Ok(()) };
+        let Some(own) = self.find_own_digest(block) else { return Ok(()) };
         let Some(committed) = self.committed.remove(&block) else { return Ok(()) };
         #[cfg(feature = "planted-bugs")]
         let committed = committed.filter(|_| !is_planted(PlantedBug::CommittedDigestIsIgnored));
@@ -90,12 +96,13 @@ impl CommittedDigests {
     }
 
     pub fn find_own_digest(&self, block: BlockNumber) -> Option<ShardDigest> {
-        self.own.get(&block).copied()
+        self.own.get(usize::try_from(block.0.checked_sub(self.first_own_block.0)?).ok()?).copied()
     }
 
     /// `blocks` must be finished, and above the watermark.
     pub fn list_own_digests(&self, blocks: RangeInclusive<BlockNumber>) -> Vec<ShardDigest> {
-        (blocks.start().0..=blocks.end().0).map(|block| self.own[&BlockNumber(block)]).collect()
+        let get_digest = |block| self.own[(block - self.first_own_block.0) as usize];
+        (blocks.start().0..=blocks.end().0).map(get_digest).collect()
     }
 }
 

@@ -48,16 +48,21 @@ impl SiblingRequests {
         message: &ReplicaMessage,
         context: &Context,
     ) -> bool {
+        use ReplicaMessage::{FetchBlocks, FetchEntries, FetchRepair, FetchSnapshot};
+        if !matches!(message, FetchEntries(_) | FetchBlocks(_) | FetchSnapshot(_) | FetchRepair(_))
+        {
+            return true;
+        }
         let last = self.last_requests.entry(from).or_default();
         let is_repeated = match message {
-            ReplicaMessage::FetchEntries(ids) => {
+            FetchEntries(ids) => {
                 mem::replace(&mut last.entry_id, ids.first().copied()) == last.entry_id
             }
-            ReplicaMessage::FetchBlocks(request) => {
+            FetchBlocks(request) => {
                 self.transfer_request_time.get_or_insert(context.now);
                 last.block.replace(request.first_block) == last.block
             }
-            ReplicaMessage::FetchSnapshot(request) | ReplicaMessage::FetchRepair(request) => {
+            FetchSnapshot(request) | FetchRepair(request) => {
                 self.transfer_request_time.get_or_insert(context.now);
                 last.snapshot_request.replace(request.clone()) == last.snapshot_request
             }
