@@ -39,8 +39,19 @@ Node CPU time in ms, of builds without LTO that ran at the same time on the same
 
 | Load | Before | Without the thread cache | With it |
 | --- | --- | --- | --- |
-| `peak`, 50k/s, 50 ms blocks, 6 s | 7,205; 7,752 | 6,201; 6,792 | 6,010; 6,648 |
-| `national`, 30k/s, 8 s | 9,695; 9,357 | 8,611; 8,339 | 8,159; 7,980 |
+| `peak`, 50k/s, 50 ms blocks, 6 s | 7,205; 7,752; 6,663 | 6,201; 6,792; 6,066 | 6,010; 6,648; 5,887 |
+| `national`, 30k/s, 8 s | 9,695; 9,357; 9,711 | 8,611; 8,339; 8,439 | 8,159; 7,980; 8,148 |
+
+**The target of 2 ms is missed by far.** The slope of CPU time between 200 ms and 50 ms blocks was 13.0, 13.1 and 11.9 ms per node and block, without LTO.
+Release 0.4.0, with LTO, had 13.9, 14.7 and 13.0 ms beside it, and has 9 ms on a quiet machine. That slope includes the clients' batches, which shrink with the blocks.
+
+The remaining profile is flat. With early cuts at 50k/s, the event loop has 60%, the executor's lanes 25%, the log 8% and the ID check 5%. No function of the loop has over 2.5%.
+
+| Not tried | Share that it addresses |
+| --- | --- |
+| One entry and one log record for all shards of a writer. Cuts, acknowledgements and the index would then be per node. It changes the cut, the log's format and the catch-up. | About 15% |
+| One request per node instead of one batch per shard, whose checks are per batch | About 8% |
+| Encoding a response frame once. The send queue now measures it first. | 1.5% of `national` |
 
 ## A second snapshot
 
