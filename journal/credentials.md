@@ -18,7 +18,7 @@ Nothing recorded which token did it. Opening a wallet with a ceiling needed `adm
 | Every settlement of a bound hold needs its payee or its creator | Only voids | A refund of a hold is a release, and so is a capture of 1 with `release_remainder`. |
 | A negative floor needs `mint` | `set_limits` alone | An overdraft creates spendable funds. |
 | The client maps IDs, and a node compares 20 bits | A keyed hash in the node | The ID selects the shard, so the client needs it before it sends. A feed's ID also shows whose it is. |
-| A settlement tries its own namespace, and then the ledger-wide ID | The reverse order | Another caller could redirect a retry by using the same UUID. |
+| The form of an ID decides whose parent it is | Trying the own namespace, and then the ledger-wide ID | That was built first, and paid twice: a caller refunded another's payment, used its UUID for an own one, and resent the refund. A key such as `order-1` also reached another's payment. |
 | A lookup falls back only for a UUID | For any key | Another's `order-1` that pays the caller would look like the caller's own commit. |
 | Gateways filter their tokens' reads, with the nodes' code | A token in each query | Tokens share the gateway's feed cache and its read batches. |
 

@@ -93,7 +93,7 @@ pub(crate) async fn list_settlements(
     path: Result<Path<String>, PathRejection>,
     ReadConsistency(consistency): ReadConsistency,
 ) -> Result<Response, Problem> {
-    let id = parse_path_id(path)?.id;
+    let id = parse_path_id(path)?.resolve_parent_id(&caller.client);
     match SettlementListResponse::read_settlements(&caller.client, id, consistency).await? {
         Ok(list) => gateway.list_budget.create_response(list),
         Err(reason) => {
@@ -112,7 +112,8 @@ async fn settle_payment<T: SettlementRequest>(
     key: IdempotencyKey,
     json: &str,
 ) -> SettleResponse {
-    let (parent, key) = (parse_path_id(path)?.id, key.require_key("pay twice")?);
+    let (parent, key) =
+        (parse_path_id(path)?.resolve_parent_id(&caller.client), key.require_key("pay twice")?);
     let settlement = parse_settlement::<T>(json, parent, key.id)?;
     let response =
         SettlementResponse::submit_settlement(&caller.client, key.text, settlement).await;

@@ -33,6 +33,15 @@ impl OperationId {
     }
 }
 
+impl OperationId {
+    /// Returns the ledger-wide ID of a settlement's parent. In a namespace, `ledger:UUID` spells one.
+    pub fn resolve_parent_id(&self, client: &mergeledger_client::Client) -> PaymentId {
+        let text =
+            self.text.strip_prefix("ledger:").filter(|_| !client.get_scope().namespace.is_global());
+        text.and_then(|text| text.parse().ok()).unwrap_or_else(|| client.resolve_parent_id(self.id))
+    }
+}
+
 impl FromStr for OperationId {
     type Err = String;
 

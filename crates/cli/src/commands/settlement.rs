@@ -112,7 +112,8 @@ async fn settle_payment(
     CommonArguments { id: parent, key, code, reference, memo }: CommonArguments,
     action: SettlementAction,
 ) -> CommandResult {
-    let (kind, settlement) = (action.as_str(), Settlement::new(parent.id, key.id, action));
+    let (kind, settlement) =
+        (action.as_str(), Settlement::new(parent.resolve_parent_id(client), key.id, action));
     let settlement = Settlement { code, reference, memo: memo.into(), ..settlement };
     let response = SettlementResponse::submit_settlement(client, key.text, settlement).await;
     let ResultResponse { ref id, status, block, replayed, reason, account, .. } = response.result;
@@ -145,7 +146,11 @@ pub async fn print_settlements(
     client: &Client,
     payment: OperationId,
 ) -> CommandResult {
-    let list = SettlementListResponse::read_settlements(client, payment.id, Consistency::Current);
+    let list = SettlementListResponse::read_settlements(
+        client,
+        payment.resolve_parent_id(client),
+        Consistency::Current,
+    );
     let list = list.await?.map_err(|reason| anyhow!(describe_settlement_refusal(reason)))?;
     let mut table = Table::new(["LEG", "PAYER", "PAYEE", "AMOUNT", "REMAINDER"]);
     for (index, leg) in list.legs.iter().enumerate() {

@@ -230,7 +230,9 @@ fn every_route_needs_exactly_its_actions_and_ranges() {
         for (index, case) in list_http_cases(1000 + 10 * number).into_iter().enumerate() {
             let key = format!("{number}-{index}");
             let parent = case.parent.map(|it| commit_payment(&admin, &format!("parent-{key}"), it));
-            let route = case.route.replace("PARENT", &parent.unwrap_or_default());
+            let prefix = if range.is_some() { "ledger:" } else { "" };
+            let route =
+                case.route.replace("PARENT", &format!("{prefix}{}", parent.unwrap_or_default()));
             let reply = http.send_request(&route, Some(&key), &case.body);
             let description = format!("{options}: {route} {}: {reply:?}", case.body);
             let lacks_range = case.ranges.iter().any(|&required| Some(required) == range);
@@ -367,12 +369,37 @@ fn settle_payment(http: &HttpClient, parent: &str, route: &str, body: Value) -> 
 }
 
 #[test]
+fn parent_of_a_settlement_does_not_depend_on_what_exists() {
+    let (cluster, admin) = start_cluster("");
+    let (shop, bank) = (create_owner(&cluster, "shop", 2), create_owner(&cluster, "bank", 3));
+    let global_id =
+        commit_payment(&admin, "0190163d-8694-739b-aea5-966c26f8ad91", create_transfer(1, 2));
+    commit_payment(&admin, "order-1", create_transfer(1, 2));
+    for id in [&global_id, "order-1"] {
+        settle_payment(&shop, id, "refunds", json!({})).assert_problem(404, "payment_not_found");
+        shop.get_path(&format!("/v1/payments/{id}/settlements"))
+            .assert_problem(404, "payment_not_found");
+    }
+    let bank_id = commit_payment(&bank, "order-2", create_transfer(3, 2));
+    for (id, parent) in [(&global_id, &format!("ledger:{global_id}")), (&bank_id, &bank_id)] {
+        let first =
+            settle_payment(&shop, parent, "refunds", json!({"amount": 1})).expect_status(201);
+        commit_payment(&shop, id, create_transfer(2, 4));
+        let repeat =
+            settle_payment(&shop, parent, "refunds", json!({"amount": 1})).expect_status(200);
+        assert_eq!(repeat["settlement_id"], first["settlement_id"]);
+    }
+    let refund = json!({"type": "refund", "key": "refunds", "payment_id": bank_id, "amount": 1});
+    assert_eq!(shop.submit_operations(&[refund])[0]["replayed"], true);
+}
+
+#[test]
 fn settlement_is_checked_against_its_actual_legs() {
     let (cluster, admin) = start_cluster("");
     let [payer, payee, stranger] =
         [("payer", 1), ("payee", 2), ("stranger", 3)].map(|it| create_owner(&cluster, it.0, it.1));
 
-    let hold = commit_payment(&admin, "bound", create_hold(1, Some(2)));
+    let hold = format!("ledger:{}", commit_payment(&admin, "bound", create_hold(1, Some(2))));
     let release = json!({"amount": 1, "release_remainder": true});
     for (route, body) in [("voids", json!({})), ("refunds", json!({})), ("captures", release)] {
         settle_payment(&payer, &hold, route, body.clone())
@@ -396,7 +423,8 @@ fn settlement_is_checked_against_its_actual_legs() {
         .assert_problem(404, "payment_not_found");
     let mint =
         commit_payment(&admin, "mint", json!({"type": "mint", "to": 4, "amount": 1, "asset": 1}));
-    settle_payment(&payee, &mint, "refunds", json!({})).assert_problem(404, "payment_not_found");
+    settle_payment(&payee, &format!("ledger:{mint}"), "refunds", json!({}))
+        .assert_problem(404, "payment_not_found");
 
     let legs = [3, 2].map(|to| json!({"from": 1, "to": to, "amount": to, "asset": 1}));
     let split = commit_payment(&payer, "split", json!({"legs": legs}));

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::{FutureExt, future::BoxFuture};
-use mergeledger_types::{
-    ActorId, BlockNumber, Operation, OperationTable, PaymentId, RefusalReason, Settlement,
-};
+use mergeledger_types::{ActorId, BlockNumber, Operation, OperationTable, PaymentId, Settlement};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
@@ -23,13 +21,11 @@ pub struct ResultStream {
     legacy_ids: BTreeMap<u32, PaymentId>,
 }
 
-/// What settlements need for a second submission: if the parent is from before release 0.5.0, or is
-/// not in the client's namespace.
+/// What the settlements of payments from before release 0.5.0 need for their second submission.
 struct PendingSettlements {
     client: Client,
     operations: OperationTable,
-    /// By index, the parents that the caller has stated, where the namespace has changed them.
-    stated_parents: BTreeMap<u32, PaymentId>,
+
     tasks: JoinSet<(u32, LegacyResult)>,
 }
 
@@ -37,18 +33,7 @@ impl PendingSettlements {
     /// Returns false unless `result` starts a task, which then has the result of operation `index`.
     fn start_task(&mut self, index: u32, result: &SubmitResult) -> bool {
         let body = self.operations.get_body(&self.operations.get_rows()[index as usize]);
-        if let Some(refusal) = result.get_outcome().and_then(|outcome| outcome.get_refusal())
-            && refusal.reason == RefusalReason::PaymentNotFound
-            && let Some((parent, settlement)) =
-                self.stated_parents.remove(&index).zip(body.get_settlement())
-        {
-            let task = create_foreign_task(
-                self.client.clone(),
-                Settlement { parent, ..settlement.clone() },
-            );
-            self.tasks.spawn(task.map(move |result| (index, result)));
-            return true;
-        }
+
         let Some(block) = find_legacy_request(result) else { return false };
         let Some(settlement) = body.get_settlement().filter(|it| it.legacy.is_none()) else {
             return false;
@@ -66,18 +51,6 @@ fn create_legacy_task(
     block: BlockNumber,
 ) -> BoxFuture<'static, LegacyResult> {
     settle_legacy_payment(client, settlement, block).boxed()
-}
-
-/// Submits `settlement`, whose parent is a ledger-wide ID.
-fn create_foreign_task(client: Client, settlement: Settlement) -> BoxFuture<'static, LegacyResult> {
-    async move {
-        let id = settlement.derive_id();
-        let results =
-            client.submit_ledger_batch([settlement.into_operation()].into_iter().collect()).await;
-        let (result, stored_id) = (results.get_result(0), results.find_legacy_id(0).or(Some(id)));
-        LegacyResult { result, unknown_cause: results.unknown_cause, stored_id }
-    }
-    .boxed()
 }
 
 impl ResultStream {
@@ -138,8 +111,9 @@ impl Client {
         self.start_submission(operations, permit).collect_results(operation_count).await
     }
 
-    /// Like [`Self::submit_batch`], for operations that have their ledger-wide IDs and parents.
-    pub(crate) async fn submit_ledger_batch(&self, operations: OperationTable) -> BatchResult {
+    /// Like [`Self::submit_batch`], for operations that have their ledger-wide IDs, keys and parents.
+    /// Only this lets a client with a namespace settle an operation of the namespace `global`.
+    pub async fn submit_ledger_batch(&self, operations: OperationTable) -> BatchResult {
         let operation_count = operations.len();
         let permit = self.capacity.acquire_permit(operation_count, self.handle.timeout).await;
         self.start_ledger_submission(operations, permit).collect_results(operation_count).await
@@ -187,17 +161,9 @@ impl Client {
         }
         let mut stream = self
             .start_ledger_submission(map_operations(&self.scope.namespace, &operations), permit);
-        let Some(pending) = &mut stream.settlements else { return stream };
-        for (index, (row, mapped_row)) in
-            (0..).zip(operations.get_rows().iter().zip(pending.operations.get_rows()))
-        {
-            let Some(&Settlement { parent, .. }) = operations.get_body(row).get_settlement() else {
-                continue;
-            };
-            stream.legacy_ids.insert(index, mapped_row.id);
-            if self.scope.namespace.derive_ledger_id(parent) != parent {
-                pending.stated_parents.insert(index, parent);
-            }
+        if let Some(pending) = &stream.settlements {
+            let ids = (0..).zip(pending.operations.get_rows().iter().map(|row| row.id));
+            stream.legacy_ids.extend(ids.filter(|(_, id)| id.is_settlement()));
         }
         stream
     }
@@ -238,12 +204,7 @@ impl Client {
         let has_settlement = operations.may_have_other_bodies()
             && operations.get_rows().iter().any(|row| row.id.is_settlement());
         let settlements = has_settlement.then(|| {
-            Box::new(PendingSettlements {
-                client: self.clone(),
-                operations,
-                stated_parents: BTreeMap::new(),
-                tasks: JoinSet::new(),
-            })
+            Box::new(PendingSettlements { client: self.clone(), operations, tasks: JoinSet::new() })
         });
         ResultStream { receiver, unknown_cause: None, settlements, legacy_ids: BTreeMap::new() }
     }

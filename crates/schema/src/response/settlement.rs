@@ -25,12 +25,14 @@ pub struct SettlementResponse {
 }
 
 impl SettlementResponse {
-    /// Submits `settlement`, and reads the details that its outcome lacks. `key` is the caller's string.
+    /// Submits `settlement`, and reads the details that its outcome lacks. `key` is the caller's string,
+    /// and the parent is a ledger-wide ID.
     pub async fn submit_settlement(client: &Client, key: String, settlement: Settlement) -> Self {
         let (parent, action) = (settlement.parent, settlement.action.clone());
-        let operation = settlement.into_operation();
+        let ledger_key = client.get_scope().namespace.derive_ledger_id(settlement.key);
+        let operation = Settlement { key: ledger_key, ..settlement }.into_operation();
         let derived_id = operation.id;
-        let results = client.submit_batch([operation].into_iter().collect()).await;
+        let results = client.submit_ledger_batch([operation].into_iter().collect()).await;
         let (id, result) = (results.find_legacy_id(0).unwrap_or(derived_id), results.get_result(0));
         let mut response = Self::from(ResultResponse::from_settlement(key.clone(), id, &result));
         match result.get_outcome() {
@@ -100,7 +102,8 @@ async fn describe_excess(
     };
     portions.iter().find(|portion| portion.amount.is_some())?;
     let mut payments = client.read_settlements(&[parent], Consistency::Session).await.ok()?;
-    let ParentState { legs, .. } = payments.pop()??.state?;
+    let ParentState { legs, .. } =
+        payments.pop()?.filter(|it| it.payment.operation.id == parent)?.state?;
     portions.iter().find_map(|&LegPortion { leg_index, amount }| {
         let index = leg_index.map(usize::from).or(legs.iter().position(|leg| !leg.is_refund))?;
         let (amount, remainder) = (amount?, legs.get(index)?.remainder);
@@ -141,13 +144,14 @@ pub struct PaymentLegResponse {
 }
 
 impl SettlementListResponse {
-    /// The inner error is `PaymentNotFound` or `PaymentNotSettleable`.
+    /// `id` is ledger-wide. The inner error is `PaymentNotFound` or `PaymentNotSettleable`.
     pub async fn read_settlements(
         client: &Client,
         id: PaymentId,
         consistency: Consistency,
     ) -> Result<Result<Self, RefusalReason>, ClientError> {
         let answer = client.read_settlements(&[id], consistency).await?.pop().flatten();
+        let answer = answer.filter(|it| it.payment.operation.id == id);
         let Some(PaymentSettlements { payment, state, settlements, .. }) = answer else {
             return Ok(Err(RefusalReason::PaymentNotFound));
         };
