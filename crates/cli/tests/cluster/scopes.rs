@@ -225,31 +225,34 @@ fn every_route_needs_exactly_its_actions_and_ranges() {
     assert_eq!(BTreeSet::from_iter(covered), operations, "each route needs a case");
 
     commit_secret_payment(&admin);
-    let check_credential = |number: u64, (options, action, range): (String, Option<Action>, _)| {
-        let http = create_token(&cluster, &format!("token-{number}"), &options);
-        for (index, case) in list_http_cases(1000 + 10 * number).into_iter().enumerate() {
-            let key = format!("{number}-{index}");
-            let parent = case.parent.map(|it| commit_payment(&admin, &format!("parent-{key}"), it));
-            let prefix = if range.is_some() { "ledger:" } else { "" };
-            let route =
-                case.route.replace("PARENT", &format!("{prefix}{}", parent.unwrap_or_default()));
-            let reply = http.send_request(&route, Some(&key), &case.body);
-            let description = format!("{options}: {route} {}: {reply:?}", case.body);
-            let lacks_range = case.ranges.iter().any(|&required| Some(required) == range);
-            let actual = (reply.status, reply.body["code"].as_str().unwrap_or_default());
-            if case.actions.iter().any(|&required| Some(required) == action) {
-                assert_eq!(actual, (403, "forbidden"), "{description}");
-            } else if case.ranges == [Range::Read] {
-                assert!(reply.status < 500, "{description}");
-                assert_eq!(has_secret(&reply.body.to_string()), !lacks_range, "{description}");
-            } else if lacks_range {
-                assert_eq!(actual, (403, "account_not_permitted"), "{description}");
-            } else {
-                let result = reply.body.pointer("/results/0").unwrap_or(&reply.body);
-                assert!(reply.status < 300 && result["status"] != "invalid", "{description}");
+    let check_credential =
+        |number: u64, (options, action, range): (String, Option<Action>, Option<Range>)| {
+            let http = create_token(&cluster, &format!("token-{number}"), &options);
+            for (index, case) in list_http_cases(1000 + 10 * number).into_iter().enumerate() {
+                let key = format!("{number}-{index}");
+                let parent =
+                    case.parent.map(|it| commit_payment(&admin, &format!("parent-{key}"), it));
+                let prefix = if range.is_some() { "ledger:" } else { "" };
+                let route = case
+                    .route
+                    .replace("PARENT", &format!("{prefix}{}", parent.unwrap_or_default()));
+                let reply = http.send_request(&route, Some(&key), &case.body);
+                let description = format!("{options}: {route} {}: {reply:?}", case.body);
+                let lacks_range = case.ranges.iter().any(|&required| Some(required) == range);
+                let actual = (reply.status, reply.body["code"].as_str().unwrap_or_default());
+                if case.actions.iter().any(|&required| Some(required) == action) {
+                    assert_eq!(actual, (403, "forbidden"), "{description}");
+                } else if case.ranges == [Range::Read] {
+                    assert!(reply.status < 500, "{description}");
+                    assert_eq!(has_secret(&reply.body.to_string()), !lacks_range, "{description}");
+                } else if lacks_range {
+                    assert_eq!(actual, (403, "account_not_permitted"), "{description}");
+                } else {
+                    let result = reply.body.pointer("/results/0").unwrap_or(&reply.body);
+                    assert!(reply.status < 300 && result["status"] != "invalid", "{description}");
+                }
             }
-        }
-    };
+        };
     std::thread::scope(|scope| {
         for (number, credential) in (0..).zip(list_credentials()) {
             let check_credential = &check_credential;
@@ -335,21 +338,22 @@ fn every_command_needs_exactly_its_actions_and_ranges() {
     );
 
     commit_secret_payment(&admin);
-    let check_credential = |number: u64, (options, action, range): (String, Option<Action>, _)| {
-        cluster.run_json(&format!("certificate issue --name scoped-{number} {options}"));
-        let rows = format!("id,from,to,amount,asset\nimported-{number},1,2,1,1\n");
-        cluster.write_file(&format!("{number}.csv"), rows);
-        for (arguments, actions, ranges) in list_command_cases(number) {
-            let output =
-                cluster.run_command(&format!("--profile scoped-{number}.toml {arguments}"));
-            let description = format!("{options}: {arguments}: {output:?}");
-            let lacks_range = ranges.iter().any(|&required| Some(required) == range);
-            let is_permitted = !lacks_range && actions.iter().all(|&it| Some(it) != action);
-            let is_filtered = lacks_range && arguments.starts_with("export");
-            assert_eq!(output.status.success(), is_permitted || is_filtered, "{description}");
-            assert!(is_permitted || !has_secret(&format!("{output:?}")), "{description}");
-        }
-    };
+    let check_credential =
+        |number: u64, (options, action, range): (String, Option<Action>, Option<Range>)| {
+            cluster.run_json(&format!("certificate issue --name scoped-{number} {options}"));
+            let rows = format!("id,from,to,amount,asset\nimported-{number},1,2,1,1\n");
+            cluster.write_file(&format!("{number}.csv"), rows);
+            for (arguments, actions, ranges) in list_command_cases(number) {
+                let output =
+                    cluster.run_command(&format!("--profile scoped-{number}.toml {arguments}"));
+                let description = format!("{options}: {arguments}: {output:?}");
+                let lacks_range = ranges.iter().any(|&required| Some(required) == range);
+                let is_permitted = !lacks_range && actions.iter().all(|&it| Some(it) != action);
+                let is_filtered = lacks_range && arguments.starts_with("export");
+                assert_eq!(output.status.success(), is_permitted || is_filtered, "{description}");
+                assert!(is_permitted || !has_secret(&format!("{output:?}")), "{description}");
+            }
+        };
     std::thread::scope(|scope| {
         for thread_index in 0..4 {
             let credentials = (0..).zip(list_credentials()).skip(thread_index).step_by(4);
