@@ -19,6 +19,7 @@ mod parent_state;
 mod partition;
 mod period;
 mod posting;
+pub mod prefetch;
 mod record;
 mod scope;
 mod settlement;

@@ -14,6 +14,7 @@ use std::{cell::OnceCell, io, sync::Arc};
 
 use bytes::{Buf, BufMut, Bytes};
 use mergeledger_protocol::{decode, encode};
+use mergeledger_types::prefetch::prefetch_lines;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -24,6 +25,24 @@ use crate::error::check_format_version;
 use crate::{Disk, FORMAT_VERSION, FileReader, PAGE_BYTES, StorageError};
 
 pub(super) const TRAILER_BYTES: usize = 32;
+
+/// Yields `items`, and starts to load the bytes of each before it yields the previous one.
+pub(super) fn iter_prefetched<T>(
+    items: &[T],
+    get_bytes: impl Fn(&T) -> &[u8],
+) -> impl Iterator<Item = &T> {
+    const MAX_PREFETCH_BYTES: usize = 4 << 10;
+    let prefetch_item = move |index: usize| {
+        if let Some(bytes) = items.get(index).map(&get_bytes) {
+            prefetch_lines(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
+        }
+    };
+    prefetch_item(0);
+    items.iter().enumerate().map(move |(index, item)| {
+        prefetch_item(index + 1);
+        item
+    })
+}
 
 /// The location and checksum of a section.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,8 +238,11 @@ impl<'a> ContainerReader<'a> {
         extents: &[Extent],
         mut visit: impl FnMut(usize, &[u8]) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        let find_section = |name: &str, extent| self.files.find_cached_section(name, extent);
-        let cached_sections = self.find_cached_suffix(extents, find_section);
+        let mut cached_sections = self.find_cached_suffix(extents);
+        // A repair may have replaced the file that the copy is of.
+        let pairs = iter_prefetched(&cached_sections, |bytes| bytes).zip(extents.iter().rev());
+        let intact_pairs = pairs.take_while(|(bytes, it)| it.verify_in(bytes, it.offset).is_some());
+        cached_sections.truncate(intact_pairs.count());
         let read_count = extents.len() - cached_sections.len();
         self.visit_stored_ranges(&extents[..read_count], |index, bytes| {
             let extent = extents[index];
@@ -236,11 +258,13 @@ impl<'a> ContainerReader<'a> {
         extents: &[Extent],
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<(), StorageError> {
-        let cached_ranges = self.find_cached_suffix(extents, |name, extent| {
-            self.files.disk.find_cached_bytes(name, extent.offset..extent.get_end())
-        });
+        let cached_ranges = self.find_cached_suffix(extents);
         let read_count = extents.len() - cached_ranges.len();
-        (read_count..).zip(cached_ranges.iter().rev()).for_each(|(index, it)| visit(index, it));
+        let ranges = iter_prefetched(&cached_ranges, |bytes| bytes);
+        (read_count..extents.len())
+            .rev()
+            .zip(ranges)
+            .for_each(|(index, bytes)| visit(index, bytes));
         self.visit_stored_ranges(&extents[..read_count], |index, bytes| {
             visit(index, bytes);
             Ok(())
@@ -249,16 +273,14 @@ impl<'a> ContainerReader<'a> {
 
     /// Returns the bytes at the end of `extents` that the copy of a recent file has, last first. They
     /// need no descriptor and no buffer.
-    fn find_cached_suffix(
-        &self,
-        extents: &[Extent],
-        find_bytes: impl Fn(&str, Extent) -> Option<Bytes>,
-    ) -> Vec<Bytes> {
+    fn find_cached_suffix(&self, extents: &[Extent]) -> Vec<Bytes> {
         if self.mode == OpenMode::Uncached || extents.is_empty() {
             return Vec::new();
         }
         let (_, name) = self.files.get_formatted_name(self.kind);
-        extents.iter().rev().map_while(|&extent| find_bytes(&name, extent)).collect()
+        let find_bytes =
+            |it: &Extent| self.files.disk.find_cached_bytes(&name, it.offset..it.get_end());
+        extents.iter().rev().map_while(find_bytes).collect()
     }
 
     /// Ranges that are close together share one read.

@@ -9,12 +9,13 @@
 use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
 
 use mergeledger_protocol::DecodeError;
+use mergeledger_types::prefetch::prefetch_value;
 use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
 use super::archive::ArchiveSearch;
 use super::block::{BlockHeader, MemoryBlock, count_blocks_through};
 use super::candidates::{Candidate, CandidateList, group_by_block};
-use super::container::Extent;
+use super::container::{Extent, iter_prefetched};
 use super::files::{BlockRange, ShardFiles};
 use super::index::Run;
 use super::key::{KeyRange, get_id_key};
@@ -401,14 +402,22 @@ impl<'a> CandidateResolver<'a> {
     }
 
     fn resolve_in_memory(&mut self, blocks: &[Arc<MemoryBlock>], candidates: &[Candidate]) {
+        let mut pages = Vec::with_capacity(candidates.len());
         for group in group_by_block(candidates) {
             let block = blocks[..count_blocks_through(blocks, group[0].block)].last();
             let block = block.filter(|block| block.get_block() == group[0].block);
-            let block = block.expect("a candidate's block is not empty");
-            for (page_index, group) in group_by_page(&block.encoded.header, group) {
-                let result = self.search_page(block.parse_page(page_index), group);
-                result.expect("a page in memory is well-formed");
+            let encoded = &block.expect("a candidate's block is not empty").encoded;
+            for (page_index, group) in group_by_page(&encoded.header, group) {
+                prefetch_value(&encoded.header.pages[page_index]);
+                pages.push((encoded, page_index, group));
             }
+        }
+        for &(encoded, page_index, group) in
+            iter_prefetched(&pages, |&(it, index, _)| it.get_section(it.header.pages[index]))
+        {
+            let page = encoded.parse_page(encoded.header.pages[page_index]);
+            let result = page.and_then(|page| self.search_page(page, group));
+            result.expect("a page in memory is well-formed");
         }
     }
 

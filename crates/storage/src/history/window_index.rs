@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use mergeledger_types::BlockNumber;
+use mergeledger_types::prefetch::prefetch_value;
 
 use super::block::MemoryBlock;
 use super::filter::get_mask;
@@ -239,8 +240,15 @@ impl Generation {
             for (bucket, query) in buckets.iter_mut().zip(chunk) {
                 *bucket = self.buckets[query.hash.select_bucket(self.buckets.len())];
             }
-            for (query_index, (bucket, query)) in (start..).zip(buckets.iter().zip(chunk)) {
+            for (bucket, query) in buckets.iter_mut().zip(chunk) {
                 if !bucket.filter & get_bucket_mask(query.hash) != 0 {
+                    bucket.head = 0;
+                } else if let Some(index) = bucket.head.checked_sub(1) {
+                    prefetch_value(&self.entries[index as usize]);
+                }
+            }
+            for (query_index, (bucket, query)) in (start..).zip(buckets.iter().zip(chunk)) {
+                if bucket.head == 0 {
                     continue;
                 }
                 let (match_count, mut chain) = (matches.len(), self.iter_chain(bucket.head));

@@ -2,7 +2,8 @@
 
 use mergeledger_protocol::body::encode_body;
 use mergeledger_protocol::encode_into;
-use mergeledger_types::{ActorId, DecidedBlock, Leg, Refusal};
+use mergeledger_types::prefetch::{prefetch_lines, prefetch_value};
+use mergeledger_types::{ActorId, Body, BodyView, DecidedBlock, Leg, Refusal};
 
 use super::annotations::encode_annotations;
 use super::{
@@ -89,7 +90,10 @@ impl<'a> PageEncoder<'a> {
             let window = &mut row_bytes[cursor.end_offset..][..ROW_WINDOW_BYTES];
             cursor.end_offset += match row.get_plain_leg() {
                 Some(leg) => encoder.write_row(split_transfer(row.id, leg), window),
-                None => encoder.write_row(split_id(row.id), window),
+                None => {
+                    prefetch_body(operations.get_body(row));
+                    encoder.write_row(split_id(row.id), window)
+                }
             };
             if let Some(row_index) = row_indices.get_mut(cursor.end as usize) {
                 *row_index = index;
@@ -160,6 +164,20 @@ impl<'a> PageEncoder<'a> {
             Extent::new(offset as u64, &output[offset..])
         };
         self.sections.iter().map(append_page).collect()
+    }
+}
+
+/// The bodies are then encoded in the stored order, in which each would miss the cache.
+#[inline(always)]
+fn prefetch_body(body: BodyView) {
+    match body {
+        BodyView::Plain(_) => {}
+        BodyView::Transfer { legs, data } => {
+            prefetch_lines(legs);
+            prefetch_value(data.memo);
+        }
+        BodyView::Other(Body::Settlement(settlement)) => prefetch_lines(&**settlement),
+        BodyView::Other(body) => prefetch_lines(body),
     }
 }
 
