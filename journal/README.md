@@ -93,6 +93,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Verification | [baseline](baseline.md) | What did the first complete version measure? |
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
 | | [national-workload](national-workload.md) | What does a wallet send, and how much of it should commit? |
+| | [stored-lookups](stored-lookups.md) | Where does the time of a lookup that finds its ID go? |
+| | [index-slices](index-slices.md) | How can a random ID read less of the index, without more memory? |
 | | [small-lookups](small-lookups.md) | What does a lookup of a few stored random IDs cost? |
 | | [http-2](http-2.md) | Which connections may be closed, and how does a gateway stop? |
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
