@@ -1,5 +1,7 @@
 //! Maps a bearer token to a scope.
 
+use std::sync::Arc;
+
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
@@ -9,34 +11,42 @@ use mergeledger_types::{Action, Actions, AuthenticationHook, Denial, Scope};
 use crate::body::discard_body;
 use crate::lookups::is_read_request;
 use crate::problem::Problem;
+use crate::query_parameters::QueryParameters;
+use crate::tasks::detach_write;
 use crate::token_cache::{Caller, TokenCache};
 use crate::{SharedGateway, token::hash_secret};
 
-/// Rejects the request, or adds its [`Caller`] as an extension. A token that may only read
-/// cannot occupy the memory for the bodies of writes.
-pub(crate) async fn authenticate_request(
-    State(gateway): State<SharedGateway>,
+pub(crate) struct RequestChecks {
+    pub gateway: SharedGateway,
+    pub parameters: QueryParameters,
+}
+
+/// Rejects the request, or runs it with its [`Caller`] as an extension. It is the only middleware,
+/// because each one clones and boxes all that it wraps for every request.
+pub(crate) async fn admit_request(
+    State(checks): State<Arc<RequestChecks>>,
     mut request: Request,
     next: Next,
 ) -> Response {
+    let RequestChecks { gateway, parameters } = &*checks;
     let is_read = is_read_request(&request);
-
     let caller = find_caller(&gateway.tokens, request.headers()).await;
+    // A token that may only read cannot occupy the memory for the bodies of writes.
     let caller =
         caller.and_then(|caller| check_method(caller.get_scope(), is_read).map(|()| caller));
     let result = caller.as_ref().map_or_else(Problem::get_code, |_| "accepted");
     gateway.metrics.record_authentication(result);
-    match caller {
+    if let (Ok(_), Some(AuthenticationHook(record_use))) = (&caller, request.extensions().get()) {
+        record_use();
+    }
+    match caller.and_then(|caller| parameters.check_request(&request).map(|()| caller)) {
         Ok(caller) => {
-            if let Some(AuthenticationHook(record_use)) = request.extensions().get() {
-                record_use();
-            }
             let secret_hash = caller.secret_hash;
             request.extensions_mut().insert(caller);
             if is_read {
                 run_read(&gateway.tokens, secret_hash, next.run(request)).await
             } else {
-                run_write(&gateway.tokens, next.run(request)).await
+                run_write(&gateway.tokens, detach_write(request, next)).await
             }
         }
         Err(problem) => {

@@ -3,9 +3,9 @@
 use axum::extract::Extension;
 use axum::response::Response;
 use mergeledger_schema::FieldError;
-use mergeledger_schema::request::{Envelope, ValidTransfer};
+use mergeledger_schema::request::{Envelope, ValidOperation};
 use mergeledger_schema::response::ResultResponse;
-use mergeledger_types::{Operation, OperationTable, PaymentId, Scope};
+use mergeledger_types::{Body, Operation, OperationTable, PaymentId, Scope};
 use utoipa::ToSchema;
 
 use crate::authentication::create_denial_problem;
@@ -29,6 +29,9 @@ const OPERATION_BYTES: usize = 512;
 const EXTRA_LEG_BYTES: usize = 64;
 /// What a settlement adds, with its longer body and result.
 const SETTLEMENT_BYTES: usize = 512;
+
+/// A commit with a UUID.
+const TYPICAL_RESULT_BYTES: usize = 88;
 
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it describes the JSON that `format_results` writes")]
@@ -154,8 +157,12 @@ fn parse_operation(json: &str) -> Result<(Entry, Operation), Box<ResultResponse>
         );
         return Err(ResultResponse::from_error(None, FieldError::new(".", message)).into());
     }
-    if let Ok(ValidTransfer { id_text, operation }) = serde_json::from_str(json) {
-        return Ok((Entry::Submitted { id: id_text.to_owned() }, operation));
+    if let Some(ValidOperation { id_text, operation }) = ValidOperation::parse_json(json) {
+        let entry = match operation.body {
+            Body::Settlement(_) => Entry::Settlement { key: id_text.to_owned(), id: operation.id },
+            _ => Entry::Submitted { id: id_text.to_owned() },
+        };
+        return Ok((entry, operation));
     }
     let envelope =
         Envelope::parse_json(json).map_err(|error| ResultResponse::from_error(None, error))?;
@@ -175,7 +182,11 @@ fn parse_operation(json: &str) -> Result<(Entry, Operation), Box<ResultResponse>
 /// Frees each entry as it writes the result, so the two together stay within the batch's permit.
 fn format_results(entries: Vec<Entry>, results: PacedResults) -> Box<[u8]> {
     let PacedResults { results, legacy_ids } = results;
-    let (mut json, mut results) = (br#"{"results":["#.to_vec(), results.iter().enumerate());
+    let (mut json, mut results) = (
+        Vec::with_capacity((entries.len() + 1) * TYPICAL_RESULT_BYTES),
+        results.iter().enumerate(),
+    );
+    json.extend_from_slice(br#"{"results":["#);
     for (index, entry) in entries.into_iter().enumerate() {
         if index > 0 {
             json.push(b',');

@@ -42,12 +42,12 @@ use mergeledger_client::{Client, index::IndexClient};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::authentication::authenticate_request;
+use crate::authentication::{RequestChecks, admit_request};
 use crate::body_budget::BodyBudgets;
 use crate::metrics::GatewayMetrics;
 use crate::page_budget::PageBudget;
 use crate::problem::Problem;
-use crate::query_parameters::{QueryParameters, check_query_parameters};
+use crate::query_parameters::QueryParameters;
 use crate::token_cache::TokenCache;
 
 pub use lazy_gateway::LazyGateway;
@@ -89,13 +89,12 @@ fn create_connected_router(gateway: SharedGateway) -> Router {
     let mut document = serde_json::to_value(document).expect("the document serializes");
     openapi::exclude_unknown_fields(&mut document);
     openapi::add_parameter_patterns(&mut document);
-    let parameters = Arc::new(QueryParameters::from_openapi(&document));
+    let parameters = QueryParameters::from_openapi(&document);
+    let checks = Arc::new(RequestChecks { gateway: gateway.clone(), parameters });
     let document = axum::body::Bytes::from(document.to_string());
     router
         .route(lookups::PAYMENT_LOOKUP_PATH, get(payments::get_payment_named_lookup))
-        .route_layer(middleware::from_fn(tasks::detach_write))
-        .route_layer(middleware::from_fn_with_state(parameters, check_query_parameters))
-        .route_layer(middleware::from_fn_with_state(gateway.clone(), authenticate_request))
+        .route_layer(middleware::from_fn_with_state(checks, admit_request))
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .method_not_allowed_fallback(async || {
             let detail = "the header Allow lists the methods of this path";

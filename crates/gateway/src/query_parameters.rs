@@ -2,16 +2,13 @@
 //! answer another question than the caller asked.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request};
 use axum::http::Method;
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
 use mergeledger_schema::FieldError;
 use serde_json::Value;
 
-use crate::{body::discard_body, problem::Problem};
+use crate::problem::Problem;
 
 /// The parameter names of each path and method.
 pub(crate) struct QueryParameters(HashMap<String, Vec<(String, Vec<String>)>>);
@@ -32,10 +29,11 @@ impl QueryParameters {
         Self(names_by_route)
     }
 
-    fn check_request(&self, path: &str, request: &Request) -> Result<(), Problem> {
+    pub fn check_request(&self, request: &Request) -> Result<(), Problem> {
         let Some(query) = request.uri().query() else { return Ok(()) };
         let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
-        let mut methods = self.0.get(path).into_iter().flatten();
+        let path = request.extensions().get::<MatchedPath>().expect("the request is routed");
+        let mut methods = self.0.get(path.as_str()).into_iter().flatten();
         let Some((_, names)) = methods.find(|(name, _)| name == method.as_str()) else {
             return Ok(());
         };
@@ -47,17 +45,4 @@ impl QueryParameters {
         }
         Ok(())
     }
-}
-
-pub(crate) async fn check_query_parameters(
-    State(parameters): State<Arc<QueryParameters>>,
-    path: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
-    let Err(problem) = parameters.check_request(path.as_str(), &request) else {
-        return next.run(request).await;
-    };
-    discard_body(request);
-    problem.into_response()
 }

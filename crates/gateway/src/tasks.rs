@@ -12,8 +12,6 @@ use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
 
-use crate::lookups::is_read_request;
-
 /// An extension of each write request.
 #[derive(Clone, Default)]
 pub(crate) struct DisconnectSignal(Arc<SetOnce<()>>);
@@ -27,14 +25,10 @@ impl DisconnectSignal {
 
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw
 /// a submitted operation, so the handler must keep its memory permit until the operation has a result.
-pub(crate) async fn detach_write(mut request: Request, next: Next) -> Response {
-    if is_read_request(&request) {
-        next.run(request).await
-    } else {
-        let signal = DisconnectSignal::default();
-        request.extensions_mut().insert(signal.clone());
-        DetachableWrite { handler: Some(next.run(request).boxed()), signal }.await
-    }
+pub(crate) fn detach_write(mut request: Request, next: Next) -> impl Future<Output = Response> {
+    let signal = DisconnectSignal::default();
+    request.extensions_mut().insert(signal.clone());
+    DetachableWrite { handler: Some(next.run(request).boxed()), signal }
 }
 
 /// Becomes a task of its own only if it is dropped before its end.

@@ -88,13 +88,15 @@ impl TokenCache {
         }
         // The token may be newer than the snapshot, so only a later fetch can reject it.
         let fetch = timeout(self.client.get_timeout(), self.fetch_after(arrival_time));
-        fetch.await.map_err(|_| ClientError::Timeout)??;
+        Box::pin(fetch).await.map_err(|_| ClientError::Timeout)??;
         Ok(self.read_snapshot(secret_hash).1)
     }
 
     /// Returns whether a token that [`Self::find_caller`] accepted for a request is still valid.
     pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
-        if self.lease.confirm_config(self.client.get_quorum_config()).await {
+        // The boxes keep these rare and large futures out of every request's.
+        let quorum_read = async { Box::pin(self.client.get_quorum_config()).await };
+        if self.lease.confirm_config(quorum_read).await {
             let config = self.client.get_cached_config();
             return Ok(config.tokens.iter().any(|token| {
                 token.secret_hash == *secret_hash && !is_expired(&token.get_scope())

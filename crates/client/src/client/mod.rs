@@ -2,6 +2,7 @@
 
 mod access;
 mod administration;
+mod block_times;
 mod capacity;
 mod reads;
 mod settlements;
@@ -18,6 +19,7 @@ use mergeledger_transport::{Endpoint, TransportError, wait_for_first_lookup};
 use mergeledger_types::{ActorId, BlockNumber, MonotonicTime, NodeId, Role, Scope, ShardId};
 use tokio::sync::oneshot;
 
+use self::block_times::BlockTimeCache;
 use self::capacity::CallerCapacity;
 pub use self::submissions::ResultStream;
 use crate::config_refresh::refresh_config;
@@ -52,6 +54,7 @@ struct Handle {
     next_caller: AtomicU64,
     max_pending_count: usize,
     feed_cache: FeedCache,
+    block_times: BlockTimeCache,
     /// The sequencer's voters in the last status that a quorum read has received.
     known_voters: Mutex<Vec<NodeId>>,
 }
@@ -92,6 +95,7 @@ impl Client {
             next_caller: AtomicU64::new(0),
             max_pending_count,
             feed_cache: FeedCache::new(),
+            block_times: BlockTimeCache::default(),
             known_voters: Mutex::default(),
         };
         Ok(Self::from_handle(Arc::new(handle), Arc::new(scope), ActorId::NONE))

@@ -97,33 +97,44 @@ impl Client {
 
     /// Returns the time of the block that decided `stored`, in microseconds since the Unix epoch.
     pub async fn get_outcome_time(&self, stored: &StoredOperation) -> Result<u64, ClientError> {
-        let shard_count = self.get_cached_config().get_shard_count();
-        let shard = shard_count.get_payment_shard(stored.operation.id);
-        let block = stored.outcome.get_block();
-        let (selector, query) = (BlockSelector::AtLeast(block), Query::GetBlockTime(block));
-        match self.send_query(None, shard, selector, query).await? {
-            Answer::BlockTime(Some(timestamp_micros)) => Ok(timestamp_micros),
-            _ => Err(ClientError::UnexpectedResponse),
-        }
+        Ok(self.get_outcome_times(&[stored]).await?[0])
     }
 
-    /// Like [`Self::get_outcome_time`], with one query per distinct block.
+    /// Like [`Self::get_outcome_time`], with one query per block whose time the client lacks.
     pub async fn get_outcome_times(
         &self,
         operations: &[&StoredOperation],
     ) -> Result<Vec<u64>, ClientError> {
         const CONCURRENT_QUERY_COUNT: usize = 256;
         let get_block = |stored: &&StoredOperation| stored.outcome.get_block();
-        let mut samples = operations.to_vec();
+        let cached_times = self.handle.block_times.find_times(operations.iter().map(get_block));
+        let entries = || operations.iter().zip(&cached_times);
+        let mut samples = Vec::from_iter(entries().filter(|it| it.1.is_none()).map(|it| *it.0));
         samples.sort_unstable_by_key(get_block);
         samples.dedup_by_key(|stored| get_block(stored));
         let mut times = BTreeMap::new();
         for chunk in samples.chunks(CONCURRENT_QUERY_COUNT) {
-            let queries = Vec::from_iter(chunk.iter().map(|stored| self.get_outcome_time(stored)));
+            let queries = Vec::from_iter(chunk.iter().map(|stored| self.fetch_block_time(stored)));
             let chunk_times = try_join_all(queries).await?;
             times.extend(chunk.iter().map(get_block).zip(chunk_times));
         }
-        Ok(operations.iter().map(|stored| times[&get_block(stored)]).collect())
+        Ok(entries()
+            .map(|(stored, time)| time.unwrap_or_else(|| times[&get_block(stored)]))
+            .collect())
+    }
+
+    /// Only a shard with an outcome in a block stores its time.
+    async fn fetch_block_time(&self, stored: &StoredOperation) -> Result<u64, ClientError> {
+        let shard_count = self.get_cached_config().get_shard_count();
+        let shard = shard_count.get_payment_shard(stored.operation.id);
+        let block = stored.outcome.get_block();
+        let (selector, query) = (BlockSelector::AtLeast(block), Query::GetBlockTime(block));
+        let Answer::BlockTime(Some(time)) = self.send_query(None, shard, selector, query).await?
+        else {
+            return Err(ClientError::UnexpectedResponse);
+        };
+        self.handle.block_times.insert_time(block, time);
+        Ok(time)
     }
 
     /// Starts reading every account at one block. The block stays readable for 5 minutes or 1,500

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use mergeledger_protocol::client::{Answer, BlockSelector, MAX_SETTLEMENT_READ_ID_COUNT, Query};
-use mergeledger_types::{BlockNumber, ParentState, PaymentId, PaymentSettlements, ShardId};
+use mergeledger_protocol::client::MAX_SETTLEMENT_READ_ID_COUNT;
+use mergeledger_types::{BlockNumber, ParentState, PaymentId, PaymentSettlements};
 
+use crate::core::Reply;
 use crate::legacy_settlements::add_legacy_settlements;
 use crate::{Client, ClientError, Consistency};
 
@@ -68,8 +69,7 @@ impl Client {
         for &id in ids {
             shard_ids.entry(shard_count.get_payment_shard(id)).or_default().push(id);
         }
-        let queries =
-            shard_ids.iter().map(|(&shard, ids)| self.query_shard(shard, ids, block, convert));
+        let queries = shard_ids.values().map(|ids| self.query_shard(ids, block, convert));
         let answers = try_join_all(Vec::from_iter(queries)).await?;
         let mut answers: BTreeMap<_, _> =
             shard_ids.keys().zip(answers.into_iter().map(Vec::into_iter)).collect();
@@ -77,18 +77,19 @@ impl Client {
         Ok(ids.iter().map(take_answer).collect())
     }
 
+    /// `ids` are of one shard. One chunk at a time bounds the memory of the answers.
     async fn query_shard<T>(
         &self,
-        shard: ShardId,
         ids: &[PaymentId],
         block: BlockNumber,
         convert: fn(PaymentSettlements) -> Option<T>,
     ) -> Result<Vec<Option<Option<T>>>, ClientError> {
         let mut values = Vec::with_capacity(ids.len());
         for chunk in ids.chunks(MAX_SETTLEMENT_READ_ID_COUNT) {
-            let query = Query::ReadSettlements(chunk.to_vec());
-            let answer = self.send_query(None, shard, BlockSelector::AtLeast(block), query).await?;
-            let Answer::Settlements(mut payments) = answer else {
+            let consistency = Consistency::AtLeast(block);
+            let call = self
+                .run_call(chunk.len(), |core, now| core.read_settlements(now, chunk, consistency));
+            let Reply::Settlements(mut payments) = call.await? else {
                 return Err(ClientError::UnexpectedResponse);
             };
             for payment in payments.iter_mut().flatten().filter(|it| it.needs_legacy_state) {

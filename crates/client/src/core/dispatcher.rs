@@ -14,7 +14,7 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId};
 
 use super::health::{ClusterProgress, HealthState};
 use super::link::{FrameBuilder, PROBE_REQUEST_ID};
-use super::pacer::Schedule;
+use super::pacer::{FlushScope, Schedule};
 use super::retry::{Backoff, RetryBudget};
 use super::router::Router;
 use super::task::{
@@ -360,12 +360,13 @@ impl Dispatcher {
         &mut self,
         now: MonotonicTime,
         schedule: Schedule,
-        node: NodeId,
+        (node, scope): (NodeId, FlushScope),
         outputs: &mut Vec<ClientOutput>,
     ) {
         let mut builder = FrameBuilder::default();
-        let has_lease = self.has_submission_lease(now);
-        let kinds = TaskKind::ALL.into_iter().filter(|&kind| has_lease || kind != TaskKind::Batch);
+        let has_batches = scope == FlushScope::Everything && self.has_submission_lease(now);
+        let kinds =
+            TaskKind::ALL.into_iter().filter(|&kind| has_batches || kind != TaskKind::Batch);
         let link = self.router.get_link(node);
         link.is_urgent = false;
         // Held work counts for pacing too, or a blocked client would seal a task per call.
@@ -396,7 +397,16 @@ impl Dispatcher {
             .frames
             .iter_mut()
             .for_each(|frame| (frame.backlog_cost, frame.lineage) = (backlog_cost, self.lineage));
-        link.pacer.record_flush(now, schedule, has_operations, read_key_count, builder.byte_count);
+        match scope {
+            FlushScope::Everything => link.pacer.record_flush(
+                now,
+                schedule,
+                has_operations,
+                read_key_count,
+                builder.byte_count,
+            ),
+            FlushScope::Reads => link.pacer.record_reads(now, read_key_count),
+        }
         if !builder.frames.is_empty() && self.connect_link(now, node, outputs) {
             self.statistics.frame_count += builder.frames.len() as u64;
             outputs

@@ -32,8 +32,8 @@ use std::time::Duration;
 use mergeledger_protocol::client::{Request, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
-    AccountId, BlockNumber, Lineage, MonotonicTime, NodeId, OperationTable, PaymentId, Role, Scope,
-    ShardId, StoredOperation,
+    AccountId, BlockNumber, Lineage, MonotonicTime, NodeId, OperationTable, PaymentId,
+    PaymentSettlements, Role, Scope, ShardId, StoredOperation,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -43,7 +43,7 @@ use self::discovery::Discovery;
 use self::dispatcher::Dispatcher;
 use self::link::PROBE_REQUEST_ID;
 use self::monitor::Monitor;
-use self::pacer::{MAX_FLUSHES_PER_BLOCK, Schedule};
+use self::pacer::{FlushScope, MAX_FLUSHES_PER_BLOCK, Schedule};
 use self::reads::Keys;
 use self::retry::Backoff;
 use self::router::Router;
@@ -105,6 +105,8 @@ pub enum Reply {
     Accounts(Vec<AccountAtBlock>),
     /// For [`ClientCore::find_payments`].
     Payments(Vec<Option<StoredOperation>>),
+    /// For [`ClientCore::read_settlements`].
+    Settlements(Vec<Option<PaymentSettlements>>),
     /// For the calls that send one request. It is never a rejection, and its kind matches the
     /// request.
     Response(Response),
@@ -257,6 +259,16 @@ impl ClientCore {
         consistency: Consistency,
     ) -> CallId {
         self.begin_read(now, Keys::Payments(ids.to_vec()), consistency)
+    }
+
+    /// Reads each ID's settlements at its own block.
+    pub fn read_settlements(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> CallId {
+        self.begin_read(now, Keys::Settlements(ids.to_vec()), consistency)
     }
 
     /// Sends a query to a replica of its shard, or another request to any node, with failover.
@@ -458,54 +470,60 @@ impl ClientCore {
         outputs: &mut Vec<ClientOutput>,
     ) -> Option<MonotonicTime> {
         let schedule = self.get_schedule();
-        // For each node with staged work, whether that includes operations.
-        let mut staged = BTreeMap::<NodeId, bool>::new();
+        // For each node with staged work, whether that includes operations, and whether it includes reads.
+        let mut staged = BTreeMap::<NodeId, (bool, bool)>::new();
         for (shard, &node) in (0..).map(ShardId).zip(self.dispatcher.router.get_routes()) {
             let has_operations = self.session.submissions.has_staged_operations(shard);
-            if has_operations || self.session.reads.has_staged_keys(shard) {
-                *staged.entry(node).or_default() |= has_operations;
+            let has_reads = self.session.reads.has_staged_keys(shard);
+            if has_operations || has_reads {
+                let entry = staged.entry(node).or_default();
+                *entry = (entry.0 || has_operations, entry.1 || has_reads);
             }
         }
         let round_trip = self.dispatcher.progress.get_round_trip();
         let has_lease = self.dispatcher.has_submission_lease(now);
-        let (mut due_nodes, mut next_time) = (Vec::new(), None);
+        let (mut due_flushes, mut next_time) = (Vec::new(), None);
         for (node, link) in self.dispatcher.router.iter_links() {
-            let can_send_batch =
-                has_lease && link.find_sendable_task(now, TaskKind::Batch).is_some();
-            let can_send_read = link.find_sendable_task(now, TaskKind::Read).is_some();
+            let (has_operations, has_reads) = staged.get(&node).copied().unwrap_or_default();
+            let has_operations = has_operations
+                || has_lease && link.find_sendable_task(now, TaskKind::Batch).is_some();
+            let has_reads = has_reads || link.find_sendable_task(now, TaskKind::Read).is_some();
             let time = if link.is_urgent || link.needs_probe {
                 now
-            } else if can_send_batch || can_send_read || staged.contains_key(&node) {
-                let has_operations = can_send_batch || staged.get(&node) == Some(&true);
+            } else if has_operations || has_reads {
                 link.pacer.schedule_flush(now, schedule, round_trip, has_operations)
             } else {
                 link.pacer.cancel_flush();
                 continue;
             };
-            if time <= now {
-                due_nodes.push(node);
-            } else {
-                next_time = Some(next_time.map_or(time, |other| time.min(other)));
+            let read_time = link.pacer.find_read_flush_time(schedule).filter(|_| has_reads);
+            match read_time.map_or(time, |read_time| time.min(read_time)) {
+                _ if time <= now => due_flushes.push((node, FlushScope::Everything)),
+                read_time if read_time <= now => {
+                    due_flushes.push((node, FlushScope::Reads));
+                    next_time = Some(next_time.map_or(time, |other| time.min(other)));
+                }
+                time => next_time = Some(next_time.map_or(time, |other| time.min(other))),
             }
         }
-        for node in due_nodes {
-            self.seal_stages(now, node);
-            self.dispatcher.flush_link(now, schedule, node, outputs);
+        for (node, scope) in due_flushes {
+            self.seal_stages(now, node, scope);
+            self.dispatcher.flush_link(now, schedule, (node, scope), outputs);
         }
         next_time
     }
 
-    fn seal_stages(&mut self, now: MonotonicTime, node: NodeId) {
-        let held_callers = self
-            .dispatcher
-            .router
-            .get_link(node)
-            .list_held_callers(now, self.options.timeout / MAX_HOLD_TIMEOUT_DIVISOR);
+    fn seal_stages(&mut self, now: MonotonicTime, node: NodeId, scope: FlushScope) {
+        let link = self.dispatcher.router.get_link(node);
+        let held_callers = (scope == FlushScope::Everything)
+            .then(|| link.list_held_callers(now, self.options.timeout / MAX_HOLD_TIMEOUT_DIVISOR));
         for shard in self.get_config().get_shard_count().iter_shards() {
             if self.dispatcher.router.get_routes()[shard.to_index()] == node {
                 let mut add_task = |task| self.dispatcher.add_task(task);
                 self.session.reads.seal_queries(shard).for_each(&mut add_task);
-                self.session.submissions.seal_batches(shard, &held_callers, add_task);
+                if let Some(held_callers) = &held_callers {
+                    self.session.submissions.seal_batches(shard, held_callers, add_task);
+                }
             }
         }
     }

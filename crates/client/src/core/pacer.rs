@@ -20,11 +20,22 @@ const AVERAGED_INTERVAL_COUNT: f64 = 4.0;
 pub const MAX_FLUSHES_PER_BLOCK: u32 = 10;
 /// Frames with operations that an idle client may send outside the slots, if the node allows as many slots.
 const BURST_FRAME_COUNT: u32 = 4;
-/// Each key read delays the next read frame by this much, up to the next slot. More than 4,000 keys
-/// per second thus converge on the slots. See `journal/read-path.md`.
+/// Each key read delays the next read frame by this much, up to the next slot or read flush. More than
+/// 4,000 keys per second thus converge on those. See `journal/read-path.md`.
 const SPACING_PER_READ_KEY: Duration = Duration::from_micros(250);
 /// The least time between two read frames. A sequential caller hardly notices it.
 const MIN_READ_SPACING: Duration = Duration::from_millis(1);
+
+/// While a node allows more slots than a client uses, reads also get up to this many frames per block
+/// interval. A read, unlike an operation, gains from every millisecond.
+const MAX_READ_FLUSHES_PER_BLOCK: u32 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlushScope {
+    Everything,
+    /// Operations keep waiting for their slot.
+    Reads,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
@@ -48,6 +59,8 @@ pub struct Pacer {
     /// Advances by one slot length per frame with operations, as in a leaky bucket.
     drain_time: MonotonicTime,
     next_read_time: MonotonicTime,
+    /// Of the last flush with reads.
+    read_time: MonotonicTime,
     /// The moving average of the bytes per block interval, as of `flush_time`.
     interval_bytes: f64,
     flush_time: MonotonicTime,
@@ -84,6 +97,15 @@ impl Pacer {
         }
     }
 
+    /// Returns when reads may have a frame of their own, if their slot is later.
+    pub fn find_read_flush_time(&self, schedule: Schedule) -> Option<MonotonicTime> {
+        let used_count = self.limit_schedule(schedule).flushes_per_block;
+        let spare_count = self.slot_limit?.get().checked_sub(used_count)?;
+        (spare_count > used_count).then(|| {
+            self.read_time + schedule.block_interval / spare_count.min(MAX_READ_FLUSHES_PER_BLOCK)
+        })
+    }
+
     pub fn record_flush(
         &mut self,
         now: MonotonicTime,
@@ -104,7 +126,12 @@ impl Pacer {
             let limit = now + slot_length * (BURST_FRAME_COUNT + 2);
             self.drain_time = (self.drain_time.max(now) + slot_length).min(limit);
         }
+        self.record_reads(now, read_key_count);
+    }
+
+    pub fn record_reads(&mut self, now: MonotonicTime, read_key_count: usize) {
         if read_key_count > 0 {
+            self.read_time = now;
             let spacing = SPACING_PER_READ_KEY * read_key_count.min(1 << 16) as u32;
             self.next_read_time = now + spacing.max(MIN_READ_SPACING);
         }

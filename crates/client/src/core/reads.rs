@@ -1,4 +1,4 @@
-//! Account reads and payment lookups.
+//! Account reads, and lookups of payments and of their settlements.
 //!
 //! Keys of all calls that need the same block share one query per shard. No call reflects a block
 //! older than its minimum, and a snapshot reflects exactly one block.
@@ -10,9 +10,12 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use mergeledger_protocol::client::{Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request};
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Query, Request,
+};
 use mergeledger_types::{
-    AccountId, BlockNumber, MonotonicTime, PaymentId, ShardCount, ShardId, StoredOperation,
+    AccountId, BlockNumber, MonotonicTime, PaymentId, PaymentSettlements, ShardCount, ShardId,
+    StoredOperation,
 };
 
 use super::calls::{CallTable, Origin, Slot};
@@ -44,6 +47,7 @@ pub enum Keys {
     /// Accounts to read each at its own block.
     Accounts(Vec<AccountId>),
     Payments(Vec<PaymentId>),
+    Settlements(Vec<PaymentId>),
 }
 
 impl Keys {
@@ -52,8 +56,21 @@ impl Keys {
             Self::Snapshot(ids) | Self::Accounts(ids) => {
                 shard_count.get_account_shard(*ids.get(index)?)
             }
-            Self::Payments(ids) => shard_count.get_payment_shard(*ids.get(index)?),
+            Self::Payments(ids) | Self::Settlements(ids) => {
+                shard_count.get_payment_shard(*ids.get(index)?)
+            }
         })
+    }
+
+    /// Returns an empty query of the keys' kind, and its most keys.
+    fn create_query(&self) -> (Query, usize) {
+        match self {
+            Self::Snapshot(_) | Self::Accounts(_) => {
+                (Query::ReadAccounts(vec![]), MAX_READ_KEY_COUNT)
+            }
+            Self::Payments(_) => (Query::FindPayments(vec![]), MAX_READ_KEY_COUNT),
+            Self::Settlements(_) => (Query::ReadSettlements(vec![]), MAX_SETTLEMENT_READ_ID_COUNT),
+        }
     }
 }
 
@@ -64,9 +81,10 @@ struct Call {
     selector: BlockSelector,
     restart_count: u64,
     missing_count: usize,
-    /// One of these two has an entry per key.
+    /// One of these three has an entry per key.
     accounts: Vec<AccountAtBlock>,
     payments: Vec<Option<StoredOperation>>,
+    settlements: Vec<Option<PaymentSettlements>>,
 }
 
 /// The next query of one kind for one shard and selector.
@@ -103,10 +121,14 @@ impl Reads {
     ) -> bool {
         let first_shard = keys.get_shard(self.shard_count, 0);
         let missing_account = AccountAtBlock { block: BlockNumber(0), account: None };
-        let (accounts, payments) = match &keys {
-            Keys::Snapshot(ids) | Keys::Accounts(ids) => (vec![missing_account; ids.len()], vec![]),
-            Keys::Payments(ids) => (vec![], vec![None; ids.len()]),
-        };
+        let (mut accounts, mut payments, mut settlements) = (vec![], vec![], vec![]);
+        match &keys {
+            Keys::Snapshot(ids) | Keys::Accounts(ids) => {
+                accounts.resize(ids.len(), missing_account)
+            }
+            Keys::Payments(ids) => payments.resize(ids.len(), None),
+            Keys::Settlements(ids) => settlements.resize(ids.len(), None),
+        }
         let selector = BlockSelector::AtLeast(BlockNumber(0));
         let call = Call {
             id,
@@ -117,6 +139,7 @@ impl Reads {
             missing_count: 0,
             accounts,
             payments,
+            settlements,
         };
         let slot = self.calls.insert_call(deadline, call);
         match minimum_block {
@@ -211,6 +234,13 @@ impl Reads {
                     self.record_value(selector, origin, |call, index| call.payments[index] = value);
                 }
             }
+            Answer::Settlements(settlements) => {
+                for (origin, value) in origins.iter().zip(settlements) {
+                    self.record_value(selector, origin, |call, index| {
+                        call.settlements[index] = value
+                    });
+                }
+            }
             _ => unreachable!("the dispatcher checks the kind of an answer"),
         }
     }
@@ -268,7 +298,7 @@ impl Reads {
     fn stage_call(&mut self, slot: Slot, block: BlockNumber) -> bool {
         let shard_count = self.shard_count;
         let Some(call) = self.calls.get_call(slot) else { return false };
-        call.missing_count = call.accounts.len() + call.payments.len();
+        call.missing_count = call.accounts.len() + call.payments.len() + call.settlements.len();
         call.selector = match &call.keys {
             Keys::Snapshot(ids) if spans_shards(shard_count, ids) => BlockSelector::Exactly(block),
             _ => BlockSelector::AtLeast(block),
@@ -322,16 +352,13 @@ impl Call {
             (Keys::Snapshot(ids), BlockSelector::AtLeast(_)) => ids.len() - origin.index as usize,
             _ => 1,
         };
-        let is_lookup = matches!(self.keys, Keys::Payments(_));
+        let (query, max_key_count) = self.keys.create_query();
         let newest_match = stages.iter().rposition(|stage| {
             stage.selector == self.selector
-                && matches!(stage.query, Query::FindPayments(_)) == is_lookup
+                && mem::discriminant(&stage.query) == mem::discriminant(&query)
         });
-        let has_room =
-            |&index: &usize| stages[index].origins.len() + needed_count <= MAX_READ_KEY_COUNT;
+        let has_room = |&index: &usize| stages[index].origins.len() + needed_count <= max_key_count;
         let stage_index = newest_match.filter(has_room).unwrap_or_else(|| {
-            let query =
-                if is_lookup { Query::FindPayments(vec![]) } else { Query::ReadAccounts(vec![]) };
             stages.push(Stage {
                 selector: self.selector,
                 query,
@@ -344,7 +371,8 @@ impl Call {
         stage.origins.push(origin);
         stage.deadline = stage.deadline.max(self.deadline);
         match (&mut stage.query, &self.keys) {
-            (Query::FindPayments(keys), Keys::Payments(ids)) => {
+            (Query::FindPayments(keys), Keys::Payments(ids))
+            | (Query::ReadSettlements(keys), Keys::Settlements(ids)) => {
                 keys.push(ids[origin.index as usize])
             }
             (Query::ReadAccounts(keys), Keys::Snapshot(ids) | Keys::Accounts(ids)) => {
@@ -368,6 +396,7 @@ impl Call {
             }
             Keys::Accounts(_) => Reply::Accounts(self.accounts),
             Keys::Payments(_) => Reply::Payments(self.payments),
+            Keys::Settlements(_) => Reply::Settlements(self.settlements),
         }
     }
 }

@@ -196,16 +196,19 @@ impl Task {
 
     /// Returns one task per call if this is a lookup of several calls.
     pub fn split_lookup(&self) -> Option<Vec<Self>> {
-        let (
-            &Request::Query { shard, block, query: Query::FindPayments(ref ids) },
-            Owner::Read(_, origins),
-        ) = (&self.request, &self.owner)
+        let (&Request::Query { shard, block, ref query }, Owner::Read(_, origins)) =
+            (&self.request, &self.owner)
         else {
             return None;
         };
+        let (ids, create_query): (_, fn(_) -> _) = match query {
+            Query::FindPayments(ids) => (ids, Query::FindPayments),
+            Query::ReadSettlements(ids) => (ids, Query::ReadSettlements),
+            _ => return None,
+        };
         let mut ids = ids.iter().copied();
         let create_task = |origins: &[Origin]| {
-            let query = Query::FindPayments(ids.by_ref().take(origins.len()).collect());
+            let query = create_query(ids.by_ref().take(origins.len()).collect());
             Self {
                 request: Request::Query { shard, block, query },
                 owner: Owner::Read(block, origins.to_vec()),

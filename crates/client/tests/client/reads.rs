@@ -2,7 +2,7 @@
 
 use mergeledger_client::core::Reply;
 use mergeledger_client::{AccountsAtBlock, ClientError, Consistency};
-use mergeledger_protocol::client::{MAX_READ_KEY_COUNT, Request};
+use mergeledger_protocol::client::{MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Request};
 use mergeledger_types::{AccountId, BlockNumber, PaymentId};
 
 use crate::fake_cluster::Fault;
@@ -200,4 +200,47 @@ fn sequential_reader_is_not_paced() {
         read_snapshot(&mut harness, [id], Consistency::Session);
     }
     assert_eq!(harness.now_millis - start_millis, 200);
+}
+
+/// Returns the longest latency of a busy writer's reads, and the number of its frames with operations.
+fn run_reads_beside_writes(flush_slot_count: u8) -> (u64, usize) {
+    let mut harness = Harness::new(3);
+    harness.cluster.flush_slot_count = flush_slot_count;
+    harness.run_load(1000, 20);
+    harness.sent_frames.clear();
+    let (mut pending_calls, mut max_latency_millis) = (Vec::new(), 0);
+    for _ in 0..1000 {
+        let ids = Vec::from_iter((0..20).map(AccountId));
+        let now = harness.get_time();
+        let call = harness.core.read_accounts_independently(now, &ids, Consistency::Session);
+        pending_calls.push((call, harness.now_millis));
+        harness.run_load(1, 20);
+        pending_calls.retain(|(call, start_millis)| {
+            max_latency_millis = max_latency_millis.max(harness.now_millis - start_millis);
+            !harness.replies.get(call).is_some_and(Result::is_ok)
+        });
+    }
+    let is_batch = |(_, request): &(_, Request)| matches!(request, Request::Submit { .. });
+    let frames = harness.sent_frames.iter().filter(|entry| entry.2.requests.iter().any(is_batch));
+    (max_latency_millis, frames.count())
+}
+
+#[test]
+fn reads_of_a_busy_writer_use_spare_slots_and_leave_its_batches_whole() {
+    let (latency_millis, frame_count) = run_reads_beside_writes(48);
+    assert!(latency_millis <= 13 && frame_count == 20, "{latency_millis} ms, {frame_count} frames");
+    let (latency_millis, frame_count) = run_reads_beside_writes(4);
+    assert!(latency_millis >= 45 && frame_count == 20, "{latency_millis} ms, {frame_count} frames");
+}
+
+#[test]
+fn concurrent_settlement_reads_share_queries_within_the_limit() {
+    let mut harness = Harness::new(3);
+    commit_payment(&mut harness);
+    let now = harness.get_time();
+    let start_read = |_| harness.core.read_settlements(now, &[PaymentId(7)], Consistency::Session);
+    let calls = Vec::from_iter((0..=MAX_SETTLEMENT_READ_ID_COUNT).map(start_read));
+    harness.run_for(100);
+    assert!(calls.iter().all(|call| harness.replies[call] == Ok(Reply::Settlements(vec![None]))));
+    assert_eq!(count_requests(&harness, |it| matches!(it, Request::Query { .. })), 2);
 }

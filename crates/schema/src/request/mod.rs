@@ -12,7 +12,6 @@ mod payment;
 mod settlement;
 mod strict;
 mod valid_operation;
-mod valid_transfer;
 
 use std::borrow::Cow;
 
@@ -35,7 +34,6 @@ pub use self::settlement::{
     parse_settlement,
 };
 pub use self::valid_operation::ValidOperation;
-pub use self::valid_transfer::ValidTransfer;
 use crate::{FieldError, OperationId, OperationType};
 
 /// The fields that identify an operation, and the text from which to parse the others.
