@@ -24,8 +24,8 @@ pub struct ClientOptions {
     /// of up to 8 nodes, 2 for up to 128, and 1 above that. A node with many clients allows fewer.
     /// See `journal/client-batching.md`.
     pub flushes_per_block: Option<u32>,
-    /// Bounds the operations without a result and the keys of unfinished reads,
-    /// at about 60 bytes per operation.
+    /// Bounds the operations without a result, at about 60 bytes each, and separately the keys of
+    /// unfinished reads.
     pub max_pending_count: usize,
 }
 

@@ -39,8 +39,13 @@ pub(crate) async fn admit_request(
     if let (Ok(_), Some(AuthenticationHook(record_use))) = (&caller, request.extensions().get()) {
         record_use();
     }
-    match caller.and_then(|caller| parameters.check_request(&request).map(|()| caller)) {
-        Ok(caller) => {
+    let admission = caller.and_then(|caller| {
+        parameters.check_request(&request)?;
+        let permit = is_read.then(|| gateway.body_budgets.admit_read(caller.secret_hash));
+        Ok((caller, permit.transpose()?))
+    });
+    match admission {
+        Ok((caller, _read_permit)) => {
             let secret_hash = caller.secret_hash;
             request.extensions_mut().insert(caller);
             if is_read {

@@ -16,6 +16,10 @@ use crate::problem::Problem;
 /// greedy tokens converge on equal shares.
 const MAX_HELD_TO_FREE_RATIO: usize = 7;
 
+/// The state of a pending read, with its HTTP stream. So reads take at most half of the requests
+/// that the smallest server admits, and a flood of them is shed before any payment.
+const READ_REQUEST_BYTES: usize = 8 << 10;
+
 type SharedPool = Arc<Mutex<Pool>>;
 
 pub(crate) struct Pool {
@@ -45,6 +49,11 @@ impl BodyBudgets {
             single_requests: create_pool(MAX_PENDING_SINGLE_BYTES),
             admin_requests: create_pool(MAX_PENDING_SINGLE_BYTES),
         }
+    }
+
+    pub fn admit_read(&self, secret_hash: [u8; 32]) -> Result<MemoryPermit, Problem> {
+        let mut permit = MemoryPermit::new(&self.lookups, secret_hash);
+        permit.reserve_bytes(READ_REQUEST_BYTES).map(|()| permit)
     }
 
     pub fn select_pool(&self, max_body_bytes: usize, actions: Actions) -> &SharedPool {
@@ -105,6 +114,16 @@ impl Drop for MemoryPermit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn flood_of_reads_is_shed_and_leaves_memory_for_writes_and_other_tokens() {
+        let budgets = BodyBudgets::new();
+        let permits = Vec::from_iter(std::iter::from_fn(|| budgets.admit_read([1; 32]).ok()));
+        assert_eq!(permits.len(), 28_672);
+        assert!(budgets.admit_read([2; 32]).is_ok());
+        let pool = budgets.select_pool(MAX_SINGLE_BODY_BYTES, Action::Read.into());
+        assert!(MemoryPermit::new(pool, [1; 32]).reserve_bytes(MAX_SINGLE_BODY_BYTES).is_ok());
+    }
 
     #[test]
     fn greedy_token_leaves_memory_for_others() {

@@ -23,7 +23,7 @@ pub const MAX_LOOKUP_BODY_BYTES: usize = 3 << 20;
 /// A batch gets 429 if the received bodies of all unanswered batches would exceed this.
 pub const MAX_PENDING_BATCH_BYTES: usize = 512 << 20;
 
-/// The same for lookups, with their answers.
+/// The same for all reads, with the answers of lookups.
 pub const MAX_PENDING_LOOKUP_BYTES: usize = 256 << 20;
 
 /// The same for all other routes.

@@ -45,6 +45,8 @@ pub struct Client {
     /// The token for which a gateway submits.
     actor: ActorId,
     capacity: CallerCapacity,
+    /// Separate from `capacity`, so that a flood of reads sheds no operation.
+    read_capacity: CallerCapacity,
 }
 
 struct Handle {
@@ -112,6 +114,7 @@ impl Client {
     /// does. An operation that was already sent may still commit.
     pub fn close_caller(&self) {
         self.capacity.close();
+        self.read_capacity.close();
         self.handle.drivers.cancel_submissions(self.caller);
     }
 
@@ -128,6 +131,7 @@ impl Client {
             scope,
             actor,
             capacity: CallerCapacity::new(handle.max_pending_count),
+            read_capacity: CallerCapacity::new(handle.max_pending_count),
             handle,
         }
     }
@@ -144,6 +148,7 @@ impl Client {
     /// Ends the pending and future calls of all clones with `Unknown` or [`ClientError::Closed`].
     pub async fn close(&self) {
         self.capacity.close();
+        self.read_capacity.close();
         self.handle.drivers.close();
     }
 
@@ -229,7 +234,7 @@ impl Client {
         key_count: usize,
         start: impl FnOnce(&mut ClientCore, MonotonicTime) -> CallId,
     ) -> Result<Reply, ClientError> {
-        let permit = self.capacity.acquire_permit(key_count, self.handle.timeout).await?;
+        let permit = self.read_capacity.acquire_permit(key_count, self.handle.timeout).await?;
         let (sender, receiver) = oneshot::channel();
         self.handle.drivers.get_first_driver().start_call(
             Waiter::Reply(sender),

@@ -172,6 +172,18 @@ async fn full_client_sheds_streams_and_delays_batches() {
 }
 
 #[tokio::test]
+async fn pending_reads_leave_the_capacity_for_operations() {
+    let server = FakeServer::start().await;
+    let options = ClientOptions { max_pending_count: 100, ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Pay), options).await.unwrap();
+    let ids = Vec::from_iter((0..100).map(mergeledger_types::AccountId));
+    let mut read = Box::pin(client.read_accounts(&ids, Consistency::Current));
+    assert!(futures_util::FutureExt::now_or_never(&mut read).is_none());
+    let results = client.submit_streaming(create_transfers(0..100)).next_results().await;
+    assert!(results.unwrap()[0].1.get_outcome().is_some());
+}
+
+#[tokio::test]
 async fn only_operations_without_a_result_count_as_pending() {
     let server = FakeServer::start().await;
     let options = ClientOptions { max_pending_count: 100, ..Default::default() };
