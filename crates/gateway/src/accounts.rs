@@ -138,11 +138,8 @@ pub(crate) async fn list_accounts(
     let ids = ids.collect::<Result<Vec<_>, _>>()?;
     let mut answer = gateway.client.read_accounts(&ids, consistency).await?;
     caller.hide_accounts(&ids, &mut answer.accounts);
-    gateway.list_budget.create_response(AccountListResponse::new(
-        &ids,
-        &answer.accounts,
-        answer.block,
-    ))
+    let list = AccountListResponse::new(&ids, &answer.accounts, answer.block);
+    gateway.list_budget.create_json_response(list.encode_json().into())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -45,7 +45,7 @@ pub(crate) async fn look_up_accounts(
     let mut answer = gateway.client.read_accounts(&lookup.ids, consistency).await?;
     caller.hide_accounts(&lookup.ids, &mut answer.accounts);
     let list = AccountListResponse::new(&lookup.ids, &answer.accounts, answer.block);
-    gateway.list_budget.create_response(list)
+    gateway.list_budget.create_json_response(list.encode_json().into())
 }
 
 /// Get many operations and their outcomes

@@ -42,7 +42,11 @@ impl PageBudget {
 
     /// For a list whose size is known only after its read. It is in memory by then, so it cannot wait.
     pub fn create_response(&self, list: impl Serialize) -> Result<Response, Problem> {
-        let json = encode_page(list);
+        self.create_json_response(encode_page(list))
+    }
+
+    /// Like [`Self::create_response`], for an encoded list.
+    pub fn create_json_response(&self, json: Box<[u8]>) -> Result<Response, Problem> {
         let reserve_json = || {
             let byte_count = json.len().min(MAX_PENDING_PAGE_BYTES) as u32;
             Arc::clone(&self.0).try_acquire_many_owned(byte_count).map_err(|_| {

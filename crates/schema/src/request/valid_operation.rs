@@ -3,6 +3,9 @@
 //!
 //! It accepts a subset of what `Envelope` accepts, with the same result.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::Finder;
 use mergeledger_types::{Body, Operation, PaymentId};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -38,7 +41,8 @@ impl<'a> ValidOperation<'a> {
 /// The text may also occur in another field, so the parse confirms the guess.
 fn guess_type_name(json: &str) -> Option<&str> {
     const NAME: &str = r#""type":"#;
-    let offset = memchr::memmem::find(json.as_bytes(), NAME.as_bytes())? + NAME.len();
+    static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(NAME));
+    let offset = FINDER.find(json.as_bytes())? + NAME.len();
     let text = json[offset..].trim_ascii_start().strip_prefix('"')?;
     Some(&text[..text.bytes().position(|byte| byte == b'"')?])
 }

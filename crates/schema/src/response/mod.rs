@@ -1,6 +1,7 @@
 //! Results, accounts and stored operations as callers read them in JSON.
 
 mod account;
+mod account_json;
 mod audit_event;
 mod entry;
 mod lookup;
