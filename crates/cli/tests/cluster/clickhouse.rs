@@ -326,7 +326,7 @@ fn empty_database_of_another_ledger_is_rejected() {
     let mut command = other.create_indexer_command("secret");
     let mut indexer = BackgroundProcess::spawn(command.stderr(std::process::Stdio::piped()));
     wait_until("the second indexer exits", || !indexer.is_running());
-    assert!(get_stderr(&indexer.wait_for_output()).contains("the store is of the lineage"));
+    assert!(get_stderr(&indexer.wait_for_output()).contains("the store is of another ledger"));
 }
 
 #[test]
