@@ -22,6 +22,7 @@ DOCUMENTED_ERRORS = re.compile(
     "from and to must differ|floating point|^Idempotency-Key:|^id: .*(bytes|differs)"
     "|is not a time|is not a next_cursor|period is reversed|^legs: excludes amount|^leg: |^memo: "
     r"|^expires_(at|in_seconds): |^ids\[\d+\]: .*bytes|^id: the ID is reserved|^to: must differ"
+    "|^partition(_count)?: (required with|the partition)"
 )
 
 

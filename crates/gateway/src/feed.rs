@@ -36,9 +36,10 @@ pub(crate) struct FeedParameters {
     #[param(maximum = 25)]
     wait: Option<u32>,
     /// The part of the feed to read, from 0 to `partition_count` - 1. The default is the whole feed.
+    #[param(maximum = 65_534)]
     partition: Option<u16>,
     /// The number of parts, at most the cluster's shard count. Required with `partition`.
-    #[param(minimum = 1)]
+    #[param(minimum = 1, maximum = 65_535)]
     partition_count: Option<u16>,
 }
 
