@@ -32,6 +32,8 @@ block that it had already lost is then found only by the comparison of a stateme
 
 ## Two indexers
 
+0.5.0 has [replaced this election with a list](read-side.md#a-list-instead-of-an-election).
+
 The indexer that started last took all queries, even with an empty store, and kept them after it died. Registering only at the current block
 would leave a first indexer's readers with "no indexer" during its whole backlog. So each indexer asks the registered one for its own
 block once per second, and replaces it if that fails. This needed no change in the sequencer. Two indexers that cannot reach each
