@@ -45,3 +45,8 @@ A SQLite check waited for the writer's lock during the sync of each commit. A se
 
 The ledger keeps no past balances. Folding from block 1 grows with history, and the archive's checkpoints do not exist everywhere. So the close counts back from a scan.
 Each block has its time, so the start needs only a lower bound, from a binary search of one shard.
+
+## Results
+
+[The manual](../docs/statements.md#speed) has the figures. The target for a ClickHouse page was a fifth of the CPU time, and 16 callers reach a third:
+35 to 36 ms before, and 12 to 13 ms after. One caller gains little, 39 against 36 ms, so the check costs far more than the 5 ms of an earlier imitation. A cheaper check is the next step.

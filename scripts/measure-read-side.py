@@ -118,7 +118,9 @@ def measure_ingestion(options: argparse.Namespace) -> dict[str, Any]:
         return {
             "seconds": round(time.monotonic() - start_time, 1),
             "indexer_cpu_seconds": [read_cpu_seconds([pid]) for pid in pids],
-            "store_cpu_seconds": [round(read_cpu_seconds([pid]) - cpu, 2) for pid, cpu in store_cpu],
+            "store_cpu_seconds": [
+                round(read_cpu_seconds([pid]) - cpu, 2) for pid, cpu in store_cpu
+            ],
         }
 
 
