@@ -77,6 +77,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [file-ids-and-cursors](file-ids-and-cursors.md) | Why are look-alike IDs invalid, and why does a cursor need a file? |
 | | [indexer](indexer.md) | How are an account's entries indexed, exactly once, outside the payment path? |
 | | [index-integrity](index-integrity.md) | How does the index notice lost rows, and which indexer gets the queries? |
+| | [read-side](read-side.md) | How do feeds, indexes and the day close grow with the cluster? |
 | | [feed-speed](feed-speed.md) | What limits the speed and the memory of the feed's readers? |
 | | [closed-periods](closed-periods.md) | When is a past balance final? |
 | | [import-confirmation](import-confirmation.md) | What shows that an imported file is complete? |
