@@ -76,7 +76,8 @@ def measure_feed(options: argparse.Namespace) -> dict[str, Any]:
     start_time = time.monotonic()
     with ProcessPoolExecutor(count) as pool:
         arguments = [options] * count, range(count), [last_block] * count
-        operation_count, byte_count = map(sum, zip(*pool.map(read_partition, *arguments)))
+        counts = pool.map(read_partition, *arguments)
+        operation_count, byte_count = map(sum, zip(*counts, strict=True))
     cpu_seconds = read_cpu_seconds(gateway.node_pids) - start_cpu
     return {
         "operation_count": operation_count,
@@ -114,7 +115,7 @@ def run_indexers(options: argparse.Namespace) -> Iterator[list[int]]:
 def measure_ingestion(options: argparse.Namespace) -> dict[str, Any]:
     start_time, start_cpu = time.monotonic(), [read_cpu_seconds([pid]) for pid in options.store_pid]
     with run_indexers(options) as pids:
-        store_cpu = zip(options.store_pid, start_cpu)
+        store_cpu = zip(options.store_pid, start_cpu, strict=True)
         return {
             "seconds": round(time.monotonic() - start_time, 1),
             "indexer_cpu_seconds": [read_cpu_seconds([pid]) for pid in pids],
