@@ -112,11 +112,11 @@ impl Service {
             return Ok(Err(IndexRejection::Revoked));
         };
         let permission = match *query {
-            IndexQuery::GetProgress => Ok(()),
+            IndexQuery::GetProgress | IndexQuery::CheckStore => Ok(()),
             IndexQuery::ListEntries(account, _) | IndexQuery::SumEntries(account) => scope
                 .check_action(Action::Read)
                 .and(scope.can_read_account(account).then_some(()).ok_or(Denial::Account(account))),
-            IndexQuery::FindReference(..) | IndexQuery::CheckStore => scope.check_all_accounts(),
+            IndexQuery::FindReference(..) => scope.check_all_accounts(),
         };
         Ok(permission.map_err(IndexRejection::Forbidden))
     }

@@ -173,7 +173,22 @@ impl Scope {
         if !self.is_party(settlement.parent, |is_own| accounts.any(|id| is_own(&id))) {
             return Err(RefusalReason::PaymentNotFound);
         }
-        let legs = state.plan_settlement(settlement, now_micros)?;
+        // The permission must not depend on a remainder, or refusals would reveal those of hidden legs.
+        let mut unspent_state = ParentState { settlement_count: 0, ..state.clone() };
+        unspent_state
+            .legs
+            .iter_mut()
+            .filter(|leg| !leg.is_refund)
+            .for_each(|leg| leg.remainder = crate::MAX_AMOUNT);
+        let legs =
+            unspent_state.plan_settlement(settlement, now_micros).map_err(
+                |reason| match reason {
+                    RefusalReason::InvalidPayee if state.legs.len() > 1 => {
+                        RefusalReason::AccountNotPermitted
+                    }
+                    reason => reason,
+                },
+            )?;
         let is_capture = matches!(settlement.action, SettlementAction::Capture { .. });
         let can_debit = |leg: &Leg| self.debit_accounts.contains(leg.from);
         let is_permitted = match payee {
@@ -186,9 +201,10 @@ impl Scope {
             None => legs.iter().all(can_debit),
         };
         // A refund can only pay the payer, so it needs no range for credits.
-        (is_permitted && (!is_capture || self.credit_accounts.contains(legs[0].to)))
-            .then_some(legs)
-            .ok_or(RefusalReason::AccountNotPermitted)
+        if !is_permitted || is_capture && !self.credit_accounts.contains(legs[0].to) {
+            return Err(RefusalReason::AccountNotPermitted);
+        }
+        state.plan_settlement(settlement, now_micros)
     }
 
     /// Returns whether `ledger_id` is in a namespace that only this credential and its peers have.

@@ -65,7 +65,11 @@ impl Scope {
             }
             _ => {}
         }
-        stored.outcome = stored.to_view().get_outcome(stored.outcome.get_block());
+        let mut record = stored.to_view();
+        if let Some(refusal) = record.refusal.as_mut().filter(|_| !is_own) {
+            refusal.account.take_if(|account| !record.body.names_account(|id| id == account));
+        }
+        stored.outcome = record.get_outcome(stored.outcome.get_block());
         Some(stored)
     }
 

@@ -182,7 +182,7 @@ fn list_http_cases(new_account: u64) -> Vec<HttpCase> {
         ("GET /v1/payments?reference=987654321987", json!({})),
         ("GET /v1/payments/0190163d-8694-739b-aea5-966c26f8ad91", json!({})),
         ("POST /v1/payments/lookup", json!({"ids": ["0190163d-8694-739b-aea5-966c26f8ad91"]})),
-        ("GET /v1/payments/0190163d-8694-739b-aea5-966c26f8ad91/settlements", json!({})),
+        ("GET /v1/payments/LEDGER0190163d-8694-739b-aea5-966c26f8ad91/settlements", json!({})),
         ("GET /v1/feed", json!({})),
         ("GET /v1/audit-log", json!({})),
     ];
@@ -236,6 +236,7 @@ fn every_route_needs_exactly_its_actions_and_ranges() {
                 let route = case
                     .route
                     .replace("PARENT", &format!("{prefix}{}", parent.unwrap_or_default()));
+                let route = route.replace("LEDGER", prefix);
                 let reply = http.send_request(&route, Some(&key), &case.body);
                 let description = format!("{options}: {route} {}: {reply:?}", case.body);
                 let lacks_range = case.ranges.iter().any(|&required| Some(required) == range);
@@ -354,6 +355,9 @@ fn every_command_needs_exactly_its_actions_and_ranges() {
                 assert!(is_permitted || !has_secret(&format!("{output:?}")), "{description}");
             }
         };
+    cluster
+        .run_json("certificate issue --name owner --role read --read-accounts 3 --namespace owner");
+    cluster.run_text("--profile owner.toml account statement 3", 0);
     std::thread::scope(|scope| {
         for thread_index in 0..4 {
             let credentials = (0..).zip(list_credentials()).skip(thread_index).step_by(4);
@@ -434,6 +438,18 @@ fn settlement_is_checked_against_its_actual_legs() {
     let split = commit_payment(&payer, "split", json!({"legs": legs}));
     settle_payment(&payee, &split, "refunds", json!({}))
         .assert_problem(403, "account_not_permitted");
+    for amount in [1, 9999] {
+        settle_payment(&payee, &split, "refunds", json!({"legs": [{"leg": 0, "amount": amount}]}))
+            .assert_problem(403, "account_not_permitted");
+    }
+    let legs = [(2, 1, 1), (4, 3, 9_000_000)]
+        .map(|(from, to, amount)| json!({"from": from, "to": to, "amount": amount, "asset": 1}));
+    let refused_id = "0190163d-8694-739b-aea5-966c26f8ad91";
+    admin
+        .send_request("POST /v1/payments", Some(refused_id), json!({"legs": legs}))
+        .expect_status(422);
+    let refused = payee.get_path(&format!("/v1/payments/{refused_id}")).expect_status(200);
+    assert_eq!((&refused["status"], refused.get("account")), (&json!("refused"), None));
     let visible_leg = json!({"from": "1", "to": "2", "amount": "2", "asset": 1});
     assert_eq!(payee.get_path(&format!("/v1/payments/{split}")).body["legs"], json!([visible_leg]));
     let legs = payee.get_path(&format!("/v1/payments/{split}/settlements")).body["legs"].take();
