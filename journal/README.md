@@ -27,6 +27,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [routes](routes.md) | How do slow machines stay off the critical path? |
 | | [fastest-row](fastest-row.md) | How does a late row cost its callers nothing? |
 | | [regions](regions.md) | Where does a region belong, and how are its faults measured on one machine? |
+| | [recovery-speed](recovery-speed.md) | How fast may an emptied node copy? |
 | | [bulk-connections](bulk-connections.md) | Why did eight-core machines collapse with idle cores? |
 | | [connections-and-threads](connections-and-threads.md) | How does a node use its sockets and cores? |
 | | [resource-limits](resource-limits.md) | What stops one caller from exhausting a node? |

@@ -95,10 +95,3 @@ fn destroyed_voter_outside_the_applied_configuration_is_declared_lost() {
         run_seed(seed);
     }
 }
-
-/// sweep-6
-#[test]
-#[should_panic(expected = "calls still exceed 500ms")]
-fn known_bug_latency_recovers_within_three_seconds_of_an_outage() {
-    run_seed(73_452);
-}
