@@ -410,6 +410,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),
 [voters-4](bug-voters-4-slow-fsyncs-collapse-admission-window.md),
 [voters-5](bug-voters-5-deleted-spare-file-exits-node.md),
+[wallet-1](bug-wallet-1-captured-leg-is-not-netted.md),
 [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md),
 [wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md),
 [wallet-4](bug-wallet-4-caller-states-legacy-remainder.md).
@@ -432,5 +433,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
-[sweep-6](bug-sweep-6-latency-recovers-late.md),
-[wallet-1](bug-wallet-1-captured-leg-is-not-netted.md).
+[sweep-6](bug-sweep-6-latency-recovers-late.md).
