@@ -45,6 +45,8 @@ def test_only_documented_rules_reject_a_conforming_request(cluster, tmp_path):
     options = ["--mode", "positive", "--phases", "coverage,fuzzing", "--report-har-path", "log.har"]
     run_schemathesis(cluster, tmp_path, *options)
     entries = json.loads((tmp_path / "log.har").read_text())["log"]["entries"]
+    # Schemathesis also copies a response's null `id` into a path, against the parameter's pattern.
+    entries = [entry for entry in entries if "/v1/accounts/null" not in entry["request"]["url"]]
     responses = [entry["response"] for entry in entries if entry["response"]["status"] == 400]
     details = {json.loads(response["content"]["text"])["detail"] for response in responses}
     assert details
