@@ -25,6 +25,19 @@ Nothing recorded which token did it. Opening a wallet with a ceiling needed `adm
 A ledger-wide ID has 60 bits beside its millisecond. At 2M payments/s in one namespace, that expects one collision in 18 years, which is `id_conflict` unless the bodies are equal.
 IDs that differ only in their low 60 bits never collide.
 
+## Cost
+
+`national` with 100,000 accounts at 10,000 writes/s for 12 s, on three local nodes of a development build. The three variants ran at the same time on an overloaded machine.
+
+| Certificate | CPU seconds of the nodes, in three runs |
+| --- | --- |
+| Not recorded, so without an actor | 11.31, 11.58, 11.11 |
+| With an actor | 10.82, 11.76, 10.79 |
+| With an actor and ranges | 11.32, 11.54, 11.14 |
+
+The differences are within the noise of about 4%. Costs per block dominate at this rate, so it does not bound the cost at the target's rate. Stored bytes were not measured.
+By the format, a page needs at most 1 byte per operation while its actors' numbers differ by less than 256.
+
 ## Renewal and rotation
 
 | Choice | Rejected | Why |

@@ -38,7 +38,8 @@ impl OperationId {
     pub fn resolve_parent_id(&self, client: &mergeledger_client::Client) -> PaymentId {
         let text =
             self.text.strip_prefix("ledger:").filter(|_| !client.get_scope().namespace.is_global());
-        text.and_then(|text| text.parse().ok()).unwrap_or_else(|| client.resolve_parent_id(self.id))
+        text.and_then(|text| text.parse().ok())
+            .unwrap_or_else(|| client.get_scope().namespace.derive_ledger_id(self.id))
     }
 }
 

@@ -50,11 +50,11 @@ impl Namespace {
     }
 
     /// Returns the ledger-wide ID of a caller's `id`. It is `id` itself if that is a settlement's, or
-    /// is already in this namespace.
+    /// is already in any namespace, so that an ID never has two meanings.
     #[inline]
     pub fn derive_ledger_id(&self, id: PaymentId) -> PaymentId {
         let Some(prefix) = self.find_prefix() else { return id };
-        if self.contains(id) || id.is_settlement() {
+        if id.0 & VERSION_MASK == VERSION || id.is_settlement() {
             return id;
         }
         let replaced_bits = ((id.0 & PREFIX_MASK) >> PAYLOAD_BIT_COUNT) as u32;

@@ -107,6 +107,11 @@ impl Scope {
             return self.check_operation(*id, body);
         }
         self.check_actions(self.namespace.derive_ledger_id(*id), body)?;
+        let own_id =
+            self.namespace.derive_ledger_id(body.get_settlement().map_or(*id, |it| it.key));
+        if !self.namespace.contains(own_id) {
+            return Err(Denial::Namespace);
+        }
         self.check_accounts(body)
     }
 

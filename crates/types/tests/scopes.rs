@@ -40,7 +40,7 @@ fn namespace_keeps_the_time_and_has_fixed_ids() {
     assert_eq!(ledger_id.to_string(), "0190163d-8694-e8cd-9db5-367695b98aeb");
     assert_eq!(shop.derive_ledger_id(ledger_id), ledger_id);
     assert_eq!([&shop, &bank, &global].map(|it| it.contains(ledger_id)), [true, false, false]);
-    assert!(bank.contains(bank.derive_ledger_id(ledger_id)));
+    assert_eq!(bank.derive_ledger_id(ledger_id), ledger_id);
     assert_eq!(global.derive_ledger_id(id), id);
 }
 

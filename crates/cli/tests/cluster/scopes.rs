@@ -392,7 +392,8 @@ fn parent_of_a_settlement_does_not_depend_on_what_exists() {
     for (id, parent) in [(&global_id, &format!("ledger:{global_id}")), (&bank_id, &bank_id)] {
         let first =
             settle_payment(&shop, parent, "refunds", json!({"amount": 1})).expect_status(201);
-        commit_payment(&shop, id, create_transfer(2, 4));
+        let reuse = shop.send_request("POST /v1/payments", Some(id), create_transfer(2, 4));
+        reuse.expect_status(if *id == bank_id { 403 } else { 201 });
         let repeat =
             settle_payment(&shop, parent, "refunds", json!({"amount": 1})).expect_status(200);
         assert_eq!(repeat["settlement_id"], first["settlement_id"]);
@@ -467,9 +468,8 @@ fn namespace_separates_ids_and_survives_a_rotation() {
     };
     let id: PaymentId = "0190163d-8694-739b-aea5-966c26f8ad91".parse().unwrap();
     let ledger_id = "shop".parse::<Namespace>().unwrap().derive_ledger_id(id).to_string();
-    for other_id in [&id.to_string(), &ledger_id] {
-        assert_eq!(cancel_id(&bank, other_id).expect_status(200)["reason"], "cancelled");
-    }
+    assert_eq!(cancel_id(&bank, &id.to_string()).expect_status(200)["reason"], "cancelled");
+    cancel_id(&bank, &ledger_id).assert_problem(403, "forbidden");
     let global = create_token(&cluster, "old", "--role pay --debit-accounts 2 --namespace global");
     cancel_id(&global, &ledger_id).assert_problem(403, "forbidden");
     assert_eq!(commit_payment(&shop, &id.to_string(), create_transfer(1, 3)), ledger_id);

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use mergeledger_protocol::audit_log::AuditEvent;
 use mergeledger_protocol::client::{Request, Response};
-use mergeledger_types::{
-    ActorId, Actors, Namespace, OperationTable, PaymentId, Role, Scope, Settlement,
-};
+use mergeledger_types::{ActorId, Actors, Namespace, OperationTable, Role, Scope, Settlement};
 
 use crate::{Client, ClientError};
 
@@ -28,11 +26,6 @@ impl Client {
     /// other reads.
     pub fn with_token(self, actor: ActorId, scope: Scope) -> Self {
         Self { actor, scope: Arc::new(scope), ..self }
-    }
-
-    /// Returns the ledger-wide ID that `id` means as the parent of a settlement.
-    pub fn resolve_parent_id(&self, id: PaymentId) -> PaymentId {
-        resolve_parent_id(&self.scope.namespace, id)
     }
 
     /// Returns a list that has each of `ids`, which must be from stored operations.
@@ -58,11 +51,6 @@ impl Client {
     }
 }
 
-/// Depends only on the form of `id`. A choice by what exists could give a retry another parent.
-fn resolve_parent_id(namespace: &Namespace, id: PaymentId) -> PaymentId {
-    if Namespace::default().contains(id) { namespace.derive_ledger_id(id) } else { id }
-}
-
 /// Returns `operations` with ledger-wide IDs, keys and parents. An invalid one stays as it is.
 pub(super) fn map_operations(namespace: &Namespace, operations: &OperationTable) -> OperationTable {
     let mut mapped = OperationTable::default();
@@ -71,7 +59,7 @@ pub(super) fn map_operations(namespace: &Namespace, operations: &OperationTable)
         let body = operations.get_body(row);
         match body.get_settlement() {
             Some(settlement) if settlement.derive_id() == row.id => {
-                let parent = resolve_parent_id(namespace, settlement.parent);
+                let parent = namespace.derive_ledger_id(settlement.parent);
                 let key = namespace.derive_ledger_id(settlement.key);
                 let settlement = Settlement { parent, key, ..settlement.clone() };
                 mapped.push_operation(settlement.into_operation());
