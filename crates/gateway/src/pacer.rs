@@ -126,15 +126,25 @@ impl BatchPacer {
 
     /// Cancel safe: `slice` counts against the rate only when this returns.
     async fn wait_for_rate(&self, slice: &OperationTable, rate: f64) {
-        let _guard = self.slice_lock.acquire_guard().await;
         let lock_drain_time = || self.drain_time.lock().expect("no holder of the lock panics");
-        let now = Instant::now();
         let duration = Duration::from_secs_f64(count_extra_legs(slice) as f64 / rate);
-        let drain_time = now.max(*lock_drain_time()) + duration;
-        if let Some(delay) = (drain_time - now).checked_sub(BURST_DURATION) {
+        // A queue at `slice_lock` advances by only one slice per thread wake-up, so a slice that need
+        // not wait stays out of it.
+        {
+            let (mut drain_time, now) = (lock_drain_time(), Instant::now());
+            let next_drain_time = now.max(*drain_time) + duration;
+            if next_drain_time - now <= BURST_DURATION {
+                return *drain_time = next_drain_time;
+            }
+        }
+        let _guard = self.slice_lock.acquire_guard().await;
+        let now = Instant::now();
+        let wait_time = now.max(*lock_drain_time()) + duration - now;
+        if let Some(delay) = wait_time.checked_sub(BURST_DURATION) {
             sleep_until(now + delay).await;
         }
-        *lock_drain_time() = drain_time;
+        let mut drain_time = lock_drain_time();
+        *drain_time = now.max(*drain_time) + duration;
     }
 }
 
@@ -203,6 +213,14 @@ mod tests {
             )
             .now_or_never();
         assert_eq!(lengths, [100_000]);
+    }
+
+    #[tokio::test]
+    async fn slice_within_the_rate_does_not_queue_for_the_lock() {
+        let (pacer, slice) = (BatchPacer::new(None), create_transfers(1, 2));
+        let _guard = pacer.slice_lock.acquire_guard().await;
+        assert!(pacer.wait_for_rate(&slice, EXTRA_LEGS_PER_CORE_SECOND).now_or_never().is_some());
+        assert!(pacer.wait_for_rate(&slice, 1.0).now_or_never().is_none());
     }
 
     #[tokio::test]
