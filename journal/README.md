@@ -72,6 +72,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [archive-repair](archive-repair.md) | What happens when an archive object is corrupt or lost? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | Client | [read-path](read-path.md) | What does a balance read cost, and how long does it wait? |
+| Client | [http-cost](http-cost.md) | What does the gateway spend on a request, and on an item of a batch? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
 | | [client-configuration](client-configuration.md) | How recent is a client's configuration? |
 | | [interfaces](interfaces.md) | How do HTTP, import and export work, and how fast? |

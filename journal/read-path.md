@@ -34,6 +34,16 @@ Reads without it **miss the CPU target** by a factor of about four.
 
 An answer of the event loop waits for the verification of its block, as a task's does.
 
+## Reads between the slots
+
+A client that writes, or reads more than 4,000 keys per second, sent its reads only in its flush slots. It now adds up to 20 frames per block interval with only reads, if the node allows more than twice the slots that it uses.
+Its operations still wait for their slots, so batches stay as large.
+
+At 15,000 single HTTP reads per second with `min_block`, three times each in turn, the median fell from 37, 39 and 31 ms to 15, 12 and 10, and the p99 from 75, 78 and 69 ms to 32, 22 and 21.
+The nodes' time rose from under 1 µs per read to 4.5 to 7.2, which is 0.1 cores. [The gateway's cost](http-cost.md) has the method.
+
+Reads and operations shared the client's `max_pending_count` and the server's limit on requests. Each now has its own, so a flood of reads rejects no payment.
+
 ## What failed
 
 The first design remembered each lane whose search found no task, until a replica changed. It also made a barrier's messages cheaper on every voter: 0.67 to 0.74 cores without `min_block`.
@@ -45,4 +55,4 @@ needed 25 snapshots for 24 shards. The chosen design leaves a cluster without qu
 - **A barrier without a log entry.** What remains of a barrier is an fsync on each voter and the wake-ups for its messages. Raft's ReadIndex would remove the fsync,
   but changes what a barrier proves about a voter that lost its disk.
 - **A search of only the replicas that an input changed.** The searches are 17% of the event loop in `national`, or 4% of a node.
-- **Read frames between the slots of a busy client.** They would lower the median of `national`'s reads, and raise its CPU time.
+- **One query per node instead of one per shard.** It was estimated at 0.3 cores for 1.25M writes/s.
