@@ -43,7 +43,7 @@ pub async fn run_audit(client: &Client) -> Result<AuditReport, ClientError> {
     for (shard, node, answer) in answers {
         match answer {
             Ok(Answer::Summary(summary)) => summaries[shard.to_index()].push((node, summary)),
-            Err(ClientError::Closed) => return Err(ClientError::Closed),
+            Err(error) if error.is_caused_by_client() => return Err(error),
             _ => _ = unreachable_nodes.insert(node),
         }
     }

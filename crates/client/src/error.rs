@@ -30,3 +30,10 @@ pub enum ClientError {
     #[error("the node's response does not match the request")]
     UnexpectedResponse,
 }
+
+impl ClientError {
+    /// Returns whether the cause is this client or its credential, so that no other node can answer.
+    pub fn is_caused_by_client(&self) -> bool {
+        matches!(self, Self::Closed | Self::Rejected(Rejection::Revoked | Rejection::Forbidden(_)))
+    }
+}

@@ -72,7 +72,7 @@ impl PinnedBlock {
         }
         let mut missing_nodes = BTreeSet::new();
         for (shard, node, error) in pin_replicas(client, block, &replicas).await {
-            if matches!(error, ClientError::Closed | ClientError::Rejected(Rejection::Revoked))
+            if error.is_caused_by_client()
                 || can_lead && matches!(error, ClientError::Rejected(Rejection::BlockTooOld { .. }))
             {
                 return Err(error);

@@ -117,10 +117,8 @@ async fn read_shard<T, Read: Future<Output = Result<T, ClientError>>>(
         let mut expired_count = 0;
         for &node in &nodes {
             match read_replica(node).await {
-                result @ (Ok(_)
-                | Err(ClientError::Closed | ClientError::Rejected(Rejection::Revoked))) => {
-                    return result;
-                }
+                Ok(value) => return Ok(value),
+                Err(error) if error.is_caused_by_client() => return Err(error),
                 Err(error @ ClientError::Rejected(Rejection::BlockTooOld { .. })) => {
                     expired_count += 1;
                     if expired_count == nodes.len() {

@@ -124,3 +124,20 @@ fn close_prints_totals_and_needs_a_finished_period() {
         assert!(get_stderr(&output).contains(expected), "{output:?}");
     }
 }
+
+#[test]
+fn commands_over_all_accounts_report_the_denial_of_a_narrow_certificate() {
+    let cluster = TestCluster::start("--nodes 1 --shards 2");
+    cluster
+        .run_json("certificate issue --name shop --role read --read-accounts 2 --namespace shop");
+    cluster.run_json("certificate issue --name writer --actions transfer");
+    for (profile, arguments, expected) in [
+        ("shop", "export balances --from-time 2020-01-01 --to-time 2020-01-02", "all accounts"),
+        ("shop", "audit", "all accounts"),
+        ("shop", "trace", "all accounts"),
+        ("writer", "export balances", "the action read"),
+    ] {
+        let output = cluster.run_command(&format!("--profile {profile}.toml {arguments}"));
+        assert!(get_stderr(&output).contains(expected), "{arguments}: {output:?}");
+    }
+}

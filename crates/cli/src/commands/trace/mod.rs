@@ -53,7 +53,10 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let first_block: BlockNumber = last_block.saturating_sub(arguments.blocks.into()) + 1;
     let mut traces = Vec::new();
     for (record, result) in client.get_node_traces(first_block).await {
-        let mut blocks = result.ok();
+        let mut blocks = match result {
+            Err(error) if error.is_caused_by_client() => return Err(error.into()),
+            result => result.ok(),
+        };
         blocks.iter_mut().for_each(|blocks| blocks.retain(|trace| trace.block <= last_block));
         traces.push(NodeTrace { node: record.id, row: record.row, blocks });
     }
