@@ -15,10 +15,10 @@ import pytest
 from harness.checks import check_promise, format_result, require_condition
 from harness.deployment import Deployment
 from harness.local_cluster import start_local_cluster
+from harness.node_faults import inject_fault
 from harness.operations import build_accounts, build_operation
 from harness.programs import resolve_path, start_thread
 from harness.wallet_load import WalletLoad, build_leg
-from test_wallet import inject_fault
 
 WINDOW = timedelta(milliseconds=200)
 CAP = 300

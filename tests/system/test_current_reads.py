@@ -13,10 +13,10 @@ import pytest
 from harness.checks import check_promise, poll_until, require_condition
 from harness.deployment import Deployment
 from harness.indexers import wait_for_index
+from harness.node_faults import inject_fault
 from harness.operations import build_mint, build_operation
 from harness.programs import allocate_port
 from harness.wallet_load import build_leg
-from test_wallet import inject_fault
 
 CALLER_COUNT = 12
 PARTITION_COUNT = 2

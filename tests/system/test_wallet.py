@@ -1,9 +1,6 @@
 """Holds, settlements and daily limits across faults, restores and incomplete requests."""
 
 import json
-import random
-import shutil
-import signal
 import time
 from pathlib import Path
 
@@ -13,24 +10,10 @@ from harness.checks import check_promise, poll_until, require_condition, wait_un
 from harness.deployment import Deployment
 from harness.http2 import ErrorCode, Http2Connection
 from harness.local_cluster import start_local_cluster
+from harness.node_faults import inject_fault
 from harness.operations import build_mint, build_operation
 from harness.programs import resolve_path
 from harness.wallet_load import WalletLoad, build_leg
-
-
-def inject_fault(cluster, fault):
-    nodes = list(cluster.ports) if fault == "kill_all" else [random.choice(list(cluster.ports))]
-    if fault == "pause":
-        cluster.signal_nodes(signal.SIGSTOP, *nodes)
-        time.sleep(3)
-        cluster.signal_nodes(signal.SIGCONT, *nodes)
-    else:
-        cluster.kill_nodes(*nodes)
-        if fault == "empty":
-            shutil.rmtree(cluster.get_data_directory(nodes[0]))
-        time.sleep(1)
-        cluster.start_nodes(*nodes)
-    cluster.wait_for_healthy_state()
 
 
 @pytest.mark.resources(seconds=100)
