@@ -107,3 +107,35 @@ Another model, which wrote neither change, read both. The verdicts are model-lab
 | --- | --- | --- |
 | `test_node_repairs_a_sector_that_the_scrub_cannot_read` | Fails the twelfth read instead of the fourth, because a start now reads the segment six times. | As strict: it is still a direct read of the scrub's data. |
 | `rows_that_were_written_twice_count_once` | Expects the statement's three new columns. | As strict. |
+
+## From `f3d3e58f` to `79447ffd`
+
+Another model, which wrote none of these changes, read the diffs of the existing files in the test directories, of the simulator's operator and seeds, and of `.ci/run`.
+Of the unit tests and the recipes' tests, it read only the hunks that remove an assertion or a test. It ran no old test against new code. The verdicts are model-labelled.
+
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `short_pause_of_the_leader_delays_cuts_by_little_more_than_the_pause` | The pause starts at two fixed phases, instead of one that depended on message sizes. The bounds are 450 ms and 500 ms. | The old bound holds at one phase only. At the old test's timing the gap is now 472 ms. That the earlier code also exceeded 450 ms at its worst phase is inferred, not measured. |
+| `known_bug_latency_recovers_within_three_seconds_of_an_outage` | Deleted, because its seed passes after unrelated changes. | [sweep-6](bug-sweep-6-latency-recovers-late.md) is neither traced nor fixed, and now has no test. Sweeps check the same bound, but CI's 5,000 seeds are unlikely to reach 1 case in 100,000. |
+| `lagging_indexer_replaces_a_failed_one_only_after_its_catch_up` | Replaced by `reads_leave_a_lagging_indexer`. | The promise is narrower: if only a lagging indexer is left, a read with `min_block=0` gets its older page, with that page's block. |
+| Seeded runs | Half of the seeds have early cuts. | More coverage, but half as many runs of the default setting. The pinned seeds are in the unchanged half. |
+| `rate_grows_while_execution_is_fast_and_falls_to_the_minimum_when_it_is_slow` | Replaced by three tests of the doubling rate. | They keep the minimum and the halving. The maximum of 256 MiB/s is deleted, so only the link bounds the rate. |
+| Truncated bodies in `codecs.rs` | Only the first 1,000 lengths. | A longer body's later truncations are unchecked. |
+
+### As strict, or without a mechanism to test
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| The simulated operator, and sweep-5 | It also declares a destroyed node lost that no applied configuration lists. The expected failure became a passing test of three seeds. | As strict: `node declare-lost` has no such filter, only destroyed nodes are declared, and no check, timeout or fault changed. The quorum is still lost until the declaration, as in known-21. Later changes of timing may have ended the seeds' trigger. |
+| Foreign history files | Two tests, one of them an expected failure, became one of 81 cases. It accepts a repair as well as a refusal. | Stricter: a repair must yield the whole correct history. |
+| `foreign_files_that_the_list_accepts_are_refused_by_the_replayed_log` | The foreign copy forks from the replica's directory. | Same assertion. The earlier input is now rejected sooner. |
+| `garbage_files_are_rejected_and_kept`, fixed bytes, wire fixtures | The garbage segment is quarantined too. New digests. | As strict. Those formats are unreleased. |
+| Election of an indexer: three unit tests, two system tests, and the nodes' probes | Deleted. | Mechanism deleted. `test_current_reads.py` kills and pauses indexers that have a successor. |
+| The second indexer's catch-up, and the read that waits for a paused indexer | They check the list instead of the one address. The successor starts during the read. | As strict. |
+| Six real-process fault tests, and five files of scenarios | They also run with early cuts. | Stricter. The default half is unchanged. |
+| The simulator's wait for a healthy cluster | The permitted lag uses the highest block rate. | Equal without early cuts. With them, it is more lenient at low load. |
+| wallet-1 | No longer an expected failure. | Stricter. |
+| `test_openapi.py` | Accepts 400 for the documented rules of `partition`. | As strict for all earlier parameters. |
+| Roles, recipes, cursors, one error message, two renamed tests | New types, arguments and names. | Same assertions. |
