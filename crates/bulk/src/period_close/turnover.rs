@@ -37,7 +37,7 @@ struct Stripe {
 /// What the postings do to the whole ledger.
 #[derive(Default)]
 pub(super) struct LedgerChanges {
-    /// The period's last non-empty block.
+    /// The last non-empty block before the period's end. It may precede the period.
     pub last_block: Option<BlockNumber>,
     /// Mints minus burns, within the period and after it.
     pub supply_changes: BTreeMap<AssetId, [i128; 2]>,
@@ -63,13 +63,14 @@ impl TurnoverSum {
         Self { times, stripes, changes: Mutex::default() }
     }
 
-    /// Ignores the blocks before the period. The order of the calls has no effect.
+    /// Ignores the postings before the period. The order of the calls has no effect.
     pub fn add_blocks(&self, blocks: &[DecidedBlock]) {
         let mut postings_by_stripe = vec![Vec::new(); self.stripes.len()];
-        let mut changes = LedgerChanges::default();
+        let earlier_blocks = blocks.iter().filter(|block| block.timestamp_micros < self.times.end);
+        let last_block = earlier_blocks.map(|block| block.block).max();
+        let mut changes = LedgerChanges { last_block, ..LedgerChanges::default() };
         for block in blocks.iter().filter(|block| block.timestamp_micros >= self.times.start) {
             let is_later = block.timestamp_micros >= self.times.end;
-            changes.last_block = changes.last_block.max((!is_later).then_some(block.block));
             for record in block.iter_records().filter(|record| record.refusal.is_none()) {
                 if let (BodyView::Other(body), true) = (record.body, is_later) {
                     changes.later_accounts.extend(body.get_created_account().map(|it| it.id));

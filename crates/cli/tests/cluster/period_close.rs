@@ -141,3 +141,14 @@ fn commands_over_all_accounts_report_the_denial_of_a_narrow_certificate() {
         assert!(get_stderr(&output).contains(expected), "{arguments}: {output:?}");
     }
 }
+
+#[test]
+fn period_without_operations_names_the_last_block_of_any_shard() {
+    let cluster = TestCluster::start("--nodes 1 --shards 12 --block-interval 20ms");
+    cluster.import_accounts([(1, 100)]);
+    for index in 0..4 {
+        let mint = cluster.run_json(&format!("mint --id mint-{index} --to 1 --amount 5 --asset 1"));
+        let now = format_time(SystemTime::now());
+        assert_eq!(run_close(&cluster, &now, &now)[0]["block"], mint["block"]);
+    }
+}
