@@ -106,3 +106,36 @@ def test_monotonic_read_requires_the_newest_seen_block(
     block = driver.call_method(source, operation=transfer, id=transfer["id"])["block"]
     assert driver.call_method("get_account", account=accounts[1])["balance"] == "1"
     assert parameters[0].partition("min_block")[2].strip('=":} ') == str(block)
+
+
+def create_payer_token(cluster, payer):
+    name = f"payer-{payer}"
+    ranges = ["--debit-accounts", payer, "--read-accounts", payer, "--namespace", "payers"]
+    return name, cluster.run_command("token", "create", "--name", name, "--role", "pay", *ranges)
+
+
+def test_merged_calls_outside_the_ranges_fail_alone(cluster, start_driver, accounts):
+    payer, payee = accounts
+    name, token = create_payer_token(cluster, payer)
+    driver = start_driver(token=token)
+    operations, expected = [create_transfer(accounts) for _ in range(20)], ["committed"] * 20
+    for index in (3, 17):
+        operations[index], expected[index] = (
+            create_transfer((payee, payer)),
+            "account_not_permitted",
+        )
+    assert get_outcomes(driver.submit_operations(operations)) == expected
+
+    # Only the payee's owner may refund.
+    refund = {"type": "refund", "key": "refund-1", "payment_id": operations[0]["id"]}
+    refusal, commit = driver.submit_operations([refund, create_transfer(accounts)])
+    assert (refusal["status"], refusal["reason"]) == ("invalid", "account_not_permitted")
+    assert commit["status"] == "committed"
+    assert cluster.get_balance(payee) == 19
+
+    cluster.commit_operations(mint := create_operation("mint", to=payee, amount="1", asset=1))
+    reads = [{"method": "get_account", "account": id} for id in accounts]
+    reads += [{"method": "get_payment", "id": row["id"]} for row in (operations[0], mint)]
+    own_account, hidden_account, own_payment, hidden_payment = driver.run_commands(reads)
+    assert (own_account["balance"], own_payment["actor"]) == ("999981", name)
+    assert (hidden_account, hidden_payment) == (None, None)
