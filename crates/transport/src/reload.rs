@@ -29,7 +29,13 @@ impl<T> Reloading<T> {
         credentials: &Credentials,
         build: impl Fn(&Credentials) -> Result<T, TransportError> + Send + Sync + 'static,
     ) -> Result<Self, TransportError> {
-        let state = Mutex::new((None, Arc::new(build(credentials)?)));
+        // `credentials` may have expired since they were loaded, although their file was renewed.
+        let value = build(credentials).or_else(|error| {
+            let path = credentials.path.as_deref();
+            path.and_then(|path| load_replacement(credentials, path).ok())
+                .map_or(Err(error), |loaded| build(&loaded))
+        })?;
+        let state = Mutex::new((None, Arc::new(value)));
         Ok(Self { credentials: credentials.clone(), build: Box::new(build), state })
     }
 
@@ -40,7 +46,7 @@ impl<T> Reloading<T> {
             && let Some(version) = read_file_version(path).filter(|&it| Some(it) != state.0)
         {
             state.0 = Some(version);
-            match self.load_value(path) {
+            match load_replacement(&self.credentials, path).and_then(|it| (self.build)(&it)) {
                 Ok(value) => state.1 = Arc::new(value),
                 Err(error) => {
                     tracing::warn!(path = %path.display(), %error, "cannot reload the credentials")
@@ -49,19 +55,20 @@ impl<T> Reloading<T> {
         }
         Arc::clone(&state.1)
     }
+}
 
-    fn load_value(&self, path: &Path) -> Result<T, TransportError> {
-        let loaded = Credentials::load(path)?;
-        if loaded.cluster_id != self.credentials.cluster_id
-            || loaded.get_principal()? != self.credentials.get_principal()?
-        {
-            let message = "the file has another cluster or principal, which needs a restart";
-            return Err(TransportError::from_credentials_error(message));
-        }
-        // The process would lose its connections.
-        loaded.verify_certificate(SystemTime::now())?;
-        (self.build)(&loaded)
+/// Requires a valid certificate with the cluster and the principal of `credentials`.
+fn load_replacement(credentials: &Credentials, path: &Path) -> Result<Credentials, TransportError> {
+    let loaded = Credentials::load(path)?;
+    if loaded.cluster_id != credentials.cluster_id
+        || loaded.get_principal()? != credentials.get_principal()?
+    {
+        let message = "the file has another cluster or principal, which needs a restart";
+        return Err(TransportError::from_credentials_error(message));
     }
+    // The process would lose its connections.
+    loaded.verify_certificate(SystemTime::now())?;
+    Ok(loaded)
 }
 
 impl<T> std::fmt::Debug for Reloading<T> {

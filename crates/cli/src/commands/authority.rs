@@ -1,13 +1,14 @@
 //! `mergeledger authority`: the three steps of a rotation.
 //!
-//! Each step renews the deployment's files. The next one starts only if every node has its new file.
+//! Each step renews the deployment's files and the caller's profile. The next one starts only if
+//! every node has its new file.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mergeledger_client::Profile;
+use mergeledger_client::{Client, Profile};
 use mergeledger_transport::{CERTIFICATE_LIFETIME, CertificateAuthority};
-use mergeledger_types::{Principal, Role};
+use mergeledger_types::{Action, Principal, Role};
 use serde_json::json;
 
 use crate::deployment::{DeploymentOption, renew_files};
@@ -35,7 +36,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let deployment = deployment.resolve_deployment(options);
     let Profile { credentials, .. } = options.load_profile()?;
     let mut authority = deployment.load_authority(credentials.cluster_id)?;
-    let paths = deployment.list_renewable_files(&authority);
+    let mut paths = deployment.list_renewable_files(&authority);
+    // `certificate issue` needs an admin profile, so at least the caller's must survive the rotation.
+    let profile_path = credentials.path.expect("a loaded profile has its path");
+    if !paths.iter().any(|path| std::path::absolute(path).is_ok_and(|it| it == profile_path)) {
+        paths.push(profile_path);
+    }
     let next_step = match arguments {
         Arguments::Add(_) => authority.add_successor().map(|()| "then run `authority switch`")?,
         Arguments::Switch(_) => {
@@ -51,7 +57,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             format!("{} is of the previous authority; run `certificate renew`", path.display())
         })?;
     }
-    ensure_nodes_accept(options, &authority).await?;
+    let client = options.connect_client().await?;
+    ensure!(
+        client.get_scope().actions.contains(Action::Admin),
+        "a rotation needs a profile with the action admin; nothing was changed"
+    );
+    ensure_nodes_accept(&client, &authority).await?;
     deployment.save_authority(&authority)?;
     renew_files(&authority, &paths, CERTIFICATE_LIFETIME)?;
     let text = format!(
@@ -64,10 +75,10 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
 
 /// Requires that every node can talk to the holder of a file of `authority`.
 async fn ensure_nodes_accept(
-    options: &GlobalOptions,
+    client: &Client,
     authority: &CertificateAuthority,
 ) -> anyhow::Result<()> {
-    let config = options.connect_client().await?.get_current_config().await?;
+    let config = client.get_current_config().await?;
     let principal = Principal::Client { name: "rotation".to_owned(), role: Role::Read };
     let credentials = authority.issue_credentials(&principal)?;
     for (node, result) in read_node_expiries(&credentials, &config, NODE_TIMEOUT).await? {

@@ -83,3 +83,42 @@ fn authority_rotates_under_load_and_ends_the_old_certificates() {
     assert_eq!(cluster.send_http_get(NodeId(1), "/v1/assets").0, 200);
     assert_eq!(cluster.read_file("authority.pem").matches("BEGIN CERTIFICATE").count(), 1);
 }
+
+/// Moves the only admin profile to `operator/admin.toml`, outside the deployment.
+fn start_cluster_with_external_profile() -> TestCluster {
+    let cluster = TestCluster::start("--nodes 1 --shards 2");
+    let directory = cluster.get_directory();
+    std::fs::create_dir(directory.join("operator")).unwrap();
+    std::fs::rename(directory.join("admin.toml"), directory.join("operator/admin.toml")).unwrap();
+    cluster
+}
+
+#[test]
+fn rotation_renews_the_callers_profile_outside_the_deployment() {
+    let cluster = start_cluster_with_external_profile();
+    let options = "--profile operator/admin.toml --deployment .";
+    cluster.run_json(&format!("authority add {options}"));
+    cluster.run_json(&format!("certificate renew operator/admin.toml {options}"));
+    cluster.run_json(&format!("authority switch {options}"));
+    cluster.run_json(&format!("authority retire {options}"));
+    cluster.run_json(&format!("certificate issue --name successor --role admin {options}"));
+}
+
+#[test]
+fn rotation_requires_an_admin_profile() {
+    let cluster = start_cluster_with_external_profile();
+    let authority_file = cluster.read_file("authority.toml");
+    assert!(cluster.run_text("authority add --profile read.toml", 1).contains("action admin"));
+    assert_eq!(cluster.read_file("authority.toml"), authority_file);
+}
+
+/// A node connects its gateway at the first request, with the profile that it loaded at its start.
+#[tokio::test]
+async fn client_connects_with_the_renewed_file_after_its_loaded_certificate_has_expired() {
+    let cluster = TestCluster::start("--nodes 1 --shards 2");
+    cluster.run_json("certificate renew pay.toml --valid-for 1s");
+    let profile = Profile::load(cluster.get_directory().join("pay.toml")).unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.run_json("certificate renew pay.toml");
+    Client::connect(&profile, ClientOptions::default()).await.unwrap();
+}
