@@ -47,6 +47,13 @@ By the format, a page needs at most 1 byte per operation while its actors' numbe
 | Three steps, each checked by a handshake with every node | A cross-signed authority | It is no shorter, because the old root must still be removed everywhere. |
 | A renewal verifies the old certificate at its own expiry time | Trusting the file | A caller could hand in a self-made profile with the role `admin`. |
 
+Tests on real processes found two lockouts, which `crates/cli/tests/cluster/rotation.rs` now covers:
+
+- `authority retire` succeeded although the only admin profile, outside the deployment, had the old authority's certificate. `certificate renew` then rejected it, and `certificate issue` needs an admin profile.
+  Each step now requires an admin profile, and renews it.
+- An endpoint was first built from the credentials in memory, and only then followed their file. A node's gateway connects at its first request, so it answered 503 until a restart
+  if the certificate from the node's start had expired. It now uses the renewed file.
+
 ## Known weakness
 
 A settlement's ID has 40 bits of a non-cryptographic hash of its parent and key. A caller who knows both of another's future settlement can search for a payment and a key of its own with
