@@ -108,7 +108,7 @@ Another model, which wrote neither change, read both. The verdicts are model-lab
 | `test_node_repairs_a_sector_that_the_scrub_cannot_read` | Fails the twelfth read instead of the fourth, because a start now reads the segment six times. | As strict: it is still a direct read of the scrub's data. |
 | `rows_that_were_written_twice_count_once` | Expects the statement's three new columns. | As strict. |
 
-## From `f3d3e58f` to `79447ffd`
+## From `f3d3e58f` to `42cebbfe`
 
 Another model, which wrote none of these changes, read the diffs of the existing files in the test directories, of the simulator's operator and seeds, and of `.ci/run`.
 Of the unit tests and the recipes' tests, it read only the hunks that remove an assertion or a test. It ran no old test against new code. The verdicts are model-labelled.
@@ -123,6 +123,7 @@ Of the unit tests and the recipes' tests, it read only the hunks that remove an 
 | Seeded runs | Half of the seeds have early cuts. | More coverage, but half as many runs of the default setting. The pinned seeds are in the unchanged half. |
 | `rate_grows_while_execution_is_fast_and_falls_to_the_minimum_when_it_is_slow` | Replaced by three tests of the doubling rate. | They keep the minimum and the halving. The maximum of 256 MiB/s is deleted, so only the link bounds the rate. |
 | Truncated bodies in `codecs.rs` | Only the first 1,000 lengths. | A longer body's later truncations are unchecked. |
+| `test_openapi.py` | Ignores the requests to `/v1/accounts/null`, which the generator copies from a response. | Only those requests, which violate the document, are unchecked. |
 
 ### As strict, or without a mechanism to test
 
@@ -139,3 +140,4 @@ Of the unit tests and the recipes' tests, it read only the hunks that remove an 
 | wallet-1 | No longer an expected failure. | Stricter. |
 | `test_openapi.py` | Accepts 400 for the documented rules of `partition`. | As strict for all earlier parameters. |
 | Roles, recipes, cursors, one error message, two renamed tests | New types, arguments and names. | Same assertions. |
+| Another namespace's ID as a caller's own | Expects 403 instead of a second mapping. | Follows from a stricter rule. |
