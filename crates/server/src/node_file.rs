@@ -136,7 +136,8 @@ mod tests {
         let (directory, file) = (tempfile::tempdir().unwrap(), create_node_file());
         let path = directory.path().join("node.toml");
         std::fs::write(&path, toml::to_string(&file).unwrap()).unwrap();
-        let expected = NodeFile { data_directory: directory.path().join("data"), ..file };
+        let mut expected = NodeFile { data_directory: directory.path().join("data"), ..file };
+        expected.credentials.path = Some(path.clone());
         assert_eq!(NodeFile::load(&path).unwrap(), expected);
     }
 

@@ -95,3 +95,17 @@ fn destroyed_voter_outside_the_applied_configuration_is_declared_lost() {
         run_seed(seed);
     }
 }
+
+/// sweep-6
+#[test]
+#[should_panic(expected = "calls still exceed 500ms")]
+fn known_bug_latency_recovers_within_three_seconds_of_an_outage() {
+    run_seed(13_762);
+}
+
+/// sweep-7
+#[test]
+#[should_panic(expected = "early deletion")]
+fn known_bug_move_ends_with_a_readable_majority_beside_a_diverged_node() {
+    run_seed(24_138);
+}
