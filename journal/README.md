@@ -434,4 +434,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
-[sweep-6](bug-sweep-6-latency-recovers-late.md).
+[sweep-6](bug-sweep-6-latency-recovers-late.md),
+[sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md).

@@ -21,3 +21,12 @@ The kernel has no `netem`, and the Python relay of the system tests ends TCP at 
 and `delay_router` forwards their packets. It also drops them, which makes a crash silent, as a power loss is.
 
 A window's p99 cannot be computed from each second's. So `bench` counts each second's outcomes above 500 ms, which decides the bound exactly.
+
+The first runs were at `9d2eb123`, with `contended` at a fixed 100,000/s on 500,000 accounts, one run each on a busy machine. The other scenarios have not run yet.
+
+| Scenario | Committed, % | Gap, ms | p99, ms | Maximum, ms | Late windows |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 96.1 | 212 | 369 | 655 | 0 |
+| Region 0; 1; 2 | 95.8; 96.0; 96.0 | 740; 733; 717 | 522; 481; 453 | 1,221; 1,188; 1,028 | 6; 1; 1 |
+| Rolling restart | 95.9 | 836 | 512 | 1,237 | 1 |
+| Emptied node | 96.0 | 249 | 395 | 799 | 0 |

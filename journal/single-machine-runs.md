@@ -178,3 +178,22 @@ performance page omits these runs.
 On an idle VM, `9a57310` sustained 2M/s on three nodes in three runs of 60 s, at 330 to 346 ms and 1.10 to 1.13 CPU-s/M. On nine nodes, `peak` took
 1.25 to 1.52 CPU-s/M, against 1.37 to 1.50 under `e72dacc`. In the runs of the performance page, the unchanged `e72dacc` and `9972fa1` took 20% and 40% more
 CPU time than then, so the machine was slower. But overload has [also regressed](performance-runs.md#other-machines).
+
+## 0.5.0 at `99767588`, beside 0.4.0
+
+An idle 32-core AMD EPYC VM, `scripts/benchmark-local.sh`, three alternating runs. No run had a violation. The first five rows have three one-core nodes, 1M accounts and 6 s.
+
+| CPU-s/M | 0.4.0 | `99767588` |
+| --- | --- | --- |
+| `peak`, 1.5M/s | 1.52 (not sustained), 1.22, 1.18 | 1.29, 1.38, 1.38 |
+| `contended`, 500k/s | 4.01, 4.32, 3.65 | 4.04, 4.53, 3.74 |
+| `checkout`, 1M/s | 1.80, 1.89, 1.83 | 1.86, 2.17, 1.92 |
+| `peak`, 50k/s | 6.58, 7.22, 6.70 | 5.86, 6.67, 6.87 |
+| The same with 40 ms blocks | 16.5, 19.5, 18.6 | 13.7, 17.3, 15.4 |
+| `national`, 750k/s, 24M accounts, 15 s | | 14.5, 14.0, 15.6; only the last is sustained, because reads exceed 100 ms |
+| `national`, 300k/s, half through two gateways, 10M accounts, 10 s | | Collapsed to 106k, 126k and 131k/s, with a p99 of 19 to 25 s. Gateways took 76 to 83, and nodes 22 to 24. |
+
+The slope between the two block intervals gives a fixed cost of 6.7, 9.0 and 7.3 ms per node and block, against 8.3, 10.2 and 10.0 ms.
+
+At `d01a720e`, `national` at 500k/s on 16M accounts took 15.2, 17.4 and 14.0 CPU-s/M, and two of the runs were sustained. `f3d3e58f` had taken 24 to 31, and sustained none.
+With `--min-block-interval 5ms`, three one-core nodes had a p99 of 20.7, 20.0 and 23.6 ms at 50k/s of `peak`.
