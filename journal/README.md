@@ -14,18 +14,24 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [holds](holds.md) | How do settlements share a remainder, and how does an idle ledger release expired holds? |
 | | [one-record](one-record.md) | How does history state what happened, and keep the bytes of old records? |
 | | [credentials](credentials.md) | Where are scopes enforced, and how do callers get their own IDs? |
+| | [credential-checks](credential-checks.md) | Do scopes hold through raw requests, pauses, an upgrade and a rotation? |
+| | [fault-runs](fault-runs.md) | What did independent fault runs of the later changes find? |
 | | [period-limits](period-limits.md) | How do daily and monthly caps merge, reset and survive a restore? |
 | | [held-amounts](held-amounts.md) | How do held funds, refunds and daily counts merge at an account's owner? |
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [wallet-execution-cost](wallet-execution-cost.md) | Why did holds and daily limits take 20 times a transfer's time? |
+| | [executor-passes](executor-passes.md) | Where does a write of `national` spend its time, and what does a checkpoint of a large shard cost? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
 | | [cost-per-block](cost-per-block.md) | What does the event loop spend on a block and on a poll? |
+| | [inline-jobs](inline-jobs.md) | Which jobs does the event loop run itself? |
+| | [loop-work-per-payment](loop-work-per-payment.md) | Where are batches validated, and decisions encoded? |
 | | [executing-replicas](executing-replicas.md) | Should every replica execute, or should some copy effects? |
 | Libraries | [libraries](libraries.md) | How do four clients merge calls, and what does a call cost in each? |
 | Network | [exchange-layout](exchange-layout.md) | How do a block's rounds travel between nodes? |
 | | [exchange-relay](exchange-relay.md) | How do large rows keep their frame count low? |
 | | [routes](routes.md) | How do slow machines stay off the critical path? |
 | | [fastest-row](fastest-row.md) | How does a late row cost its callers nothing? |
+| | [rounds-between-rows](rounds-between-rows.md) | How does a row with a missing node get its rounds, when the rows are far apart? |
 | | [regions](regions.md) | Where does a region belong, and how are its faults measured on one machine? |
 | | [recovery-speed](recovery-speed.md) | How fast may an emptied node copy? |
 | | [bulk-connections](bulk-connections.md) | Why did eight-core machines collapse with idle cores? |
@@ -34,8 +40,9 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | Load | [early-cuts](early-cuts.md) | How does a payment stop waiting for the timer, without multiplying caps? |
 | | [flush-timing](flush-timing.md) | When must a node flush so that no batch misses its cut? |
 | | [overload](overload.md) | How much does a node admit during a backlog? |
-| | [flow-control](flow-control.md) | How does one controller replace the budgets and windows? |
+| | [flow-control](flow-control.md) | Can the leader set one budget? |
 | | [admission-window](admission-window.md) | How is an overload regulated without swings? |
+| | [one-controller](one-controller.md) | Can one window per node replace all of those? |
 | | [populated-heap](populated-heap.md) | How does a large block avoid page faults? |
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
 | | [pipelining](pipelining.md) | What can a replica do for the next block while it waits? |
@@ -44,6 +51,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [idle-blocks](idle-blocks.md) | Which blocks need no rounds? |
 | | [performance-runs](performance-runs.md) | What did earlier commits measure on separate machines? |
 | | [single-machine-runs](single-machine-runs.md) | What did earlier commits measure on one machine? |
+| | [where-the-time-goes](where-the-time-goes.md) | At full size, what do the machines compute and wait for, beside the limit? |
 | | [scaling](scaling.md) | How does capacity grow with machines, and what limits it? |
 | | [block-trace](block-trace.md) | How does an operator find the node that a block waited for? |
 | | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
@@ -54,6 +62,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |
 | | [committed-digests](committed-digests.md) | What keeps a wrong replica, or a copy of it, from deciding a result? |
 | | [followers](followers.md) | How does a slow or returning node shed load without moving data? |
+| | [changing-rows](changing-rows.md) | How do the voting rows change under load, and how is that checked? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | | [speed-placement](speed-placement.md) | When does a slow node give shards away? |
 | | [versions](versions.md) | How do nodes of two versions run together? |
@@ -72,6 +81,8 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [archive-repair](archive-repair.md) | What happens when an archive object is corrupt or lost? |
 | Client | [client-batching](client-batching.md) | When does a client flush? |
 | Client | [read-path](read-path.md) | What does a balance read cost, and how long does it wait? |
+| | [read-redirects](read-redirects.md) | Why do reads wait under load, and for which row? |
+| | [barriers](barriers.md) | How does a read learn the current block without a disk write? |
 | Client | [http-cost](http-cost.md) | What does the gateway spend on a request, and on an item of a batch? |
 | | [client-failover](client-failover.md) | How does a client tell a failed node from a busy cluster? |
 | | [client-configuration](client-configuration.md) | How recent is a client's configuration? |
@@ -97,11 +108,13 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [benchmark-verification](benchmark-verification.md) | How is a run of millions of payments per second verified? |
 | | [national-workload](national-workload.md) | What does a wallet send, and how much of it should commit? |
 | | [stored-lookups](stored-lookups.md) | Where does the time of a lookup that finds its ID go? |
+| | [retained-blocks](retained-blocks.md) | How do lookups of the last minutes avoid the files? |
 | | [index-slices](index-slices.md) | How can a random ID read less of the index, without more memory? |
 | | [small-lookups](small-lookups.md) | What does a lookup of a few stored random IDs cost? |
+| | [http-2-server](http-2-server.md) | Why did gateways collapse, and why does the project have its own HTTP/2 server? |
 | | [http-2](http-2.md) | Which connections may be closed, and how does a gateway stop? |
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
-| | [independent-check](independent-check.md) | Do the guarantees hold under faults, by a second checker? |
+| | [independent-check-rounds](independent-check-rounds.md) | Do the guarantees hold under faults, by a second checker? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [library-assumptions](library-assumptions.md) | Do raft-rs, rustls and Linux behave as the code assumes? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
@@ -226,6 +239,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [forgery-1](bug-forgery-1-new-loss-declaration-is-ignored.md),
 [forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md),
 [forgery-3](bug-forgery-3-declaration-outlives-election.md),
+[forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
@@ -274,6 +288,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [lineages-3](bug-lineages-3-idle-restore-refuses-rows-of-another.md),
 [links-1](bug-links-1-repeat-with-other-files-lifts-freeze.md),
 [links-2](bug-links-2-replay-rejects-skipped-update.md),
+[links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
 [losses-3](bug-losses-3-lost-mount-becomes-the-archive.md),
@@ -350,6 +365,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-5](bug-review-5-audit-skips-slow-node.md),
 [review-6](bug-review-6-bench-ignores-timeout.md),
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
+[rounds-2](bug-rounds-2-three-hops-per-round.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
@@ -385,14 +401,17 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
 [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [sweep-5](bug-sweep-5-simulated-operator-omits-a-loss.md),
+[sweep-6](bug-sweep-6-latency-recovers-late.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
 [tally-asset](bug-tally-asset-code-equals-another-id.md),
+[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md),
+[tenants-2](bug-tenants-2-two-holds-share-an-expiry-id.md),
+[tenants-3](bug-tenants-3-settlement-request-reveals-hidden-legs.md),
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
 [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md),
 [throttle-3](bug-throttle-3-elections-still-raise-admission-limit.md),
-[ties-1](bug-ties-1-backlog-drains-slowly.md),
 [tokens-1](bug-tokens-1-loss-declaration-outlives-outage.md),
 [tokens-2](bug-tokens-2-distant-gateway-commits-nothing.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
@@ -418,11 +437,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Partly fixed
 
-[forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
 [known-20](bug-known-20-archive-falls-behind.md),
 [known-21](bug-known-21-second-voter-crash-halts.md),
+[ties-1](bug-ties-1-backlog-drains-slowly.md),
+[window-1](bug-window-1-overload-onset-causes-resends.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
@@ -431,8 +451,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Not reached
 
-[links-3](bug-links-3-shared-slow-link-carries-copies.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
-[rounds-2](bug-rounds-2-three-hops-per-round.md),
-[sweep-6](bug-sweep-6-latency-recovers-late.md),
+[rounds-4](bug-rounds-4-one-hop-per-round.md),
+[rows-1](bug-rows-1-return-of-demoted-rows.md),
+[snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
 [sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md).

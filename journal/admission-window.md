@@ -1,6 +1,6 @@
 # A window instead of a filtered rate
 
-The constants below were [undone](bug-known-14-overload-stops-commits.md): the window is again five shares, of which a period gets half, at 1.1 times the capacity.
+[One window per node](one-controller.md) has replaced this design. Before that, the constants below were [undone](bug-known-14-overload-stops-commits.md): the window is again five shares, of which a period gets half, at 1.1 times the capacity.
 
 ## Problem
 

@@ -95,3 +95,18 @@ A copy has the marker. If it took the archive's place for a while, nodes recorde
 | A create-only marker per 64 blocks, before the vote | Chosen. The sequencer's state gives the expected name, so a step costs two more reads, and no listing. |
 
 A copy from within the last 64 blocks passes. So does one without any such marker, because that is also an upgraded or an emptied archive.
+
+## Repairs and declarations in 0.5.0
+
+When a read, a deletion, a move or the scrub finds a missing or corrupt object, or one with an unreadable sector, any replica that still has its blocks writes them again.
+It needs permission to overwrite objects. If it cannot reproduce the same bytes, as for several consecutive objects, it writes a *replacement*
+below `ID/repairs/`. Never delete those: the original name then stays missing.
+
+The command refuses if the archive has one of those blocks, or unless every replica of the shard reports them as lost. So start all nodes first.
+If a node or the cluster is gone for good, pass `--cluster-lost`. The command then asks no node, and accepts only blocks that a later object or a restore point shows to have been archived.
+It changes no outcome, and the object can still be put back later. A restore reads every intact object, also in a declared range.
+A [backup of stopped nodes](../docs/backup.md#back-up-stopped-nodes) repeats the declaration and keeps its IDs in use, but the object cannot be put back into that backup.
+
+Replicas know the IDs of a lost object from their index, and save them in the archive for new replicas. If every such index is lost too,
+the object may hold any ID, so the shard decides nothing. The command then requires `--ids FILE`: CSV with the columns `id` and `block`, such as a saved
+`export payments`. It accepts the file only if the IDs of the lost blocks match the count and the hash that the nodes stored below `ID/id-digests/`.

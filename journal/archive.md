@@ -218,3 +218,58 @@ the start. Cores were 20 to 45% idle. The cause is not established.
 
 So the rate at 10 times the memory is about half of that at 3 times. Beside 0.53M random IDs per second, 300,000 time-ordered ones had a p99 of 283 ms.
 Those two generators shared accounts, so their balances were not verified.
+
+## The design in 0.5.0
+
+- **Archive.** One replica writes a shard's blocks below the watermark as an object, create-only, and another compares it with its own.
+  The sequencer then records only the end and hash of the shard's chain of objects. A replica may replace its oldest recorded segments with a
+  *catalog* of their objects and ID ranges. The index stays local, so a new ID needs no archive. A snapshot has the catalog in place of those
+  blocks, and its receiver accepts batches once it has indexed them.
+  A replica drops a block only after it has verified or repaired its object, also in a snapshot or a move ([why](archive-repair.md)).
+
+## Uploads, deletion and moves in 0.5.0
+
+Every 10 s, one replica of each shard writes the shard's new blocks as one object. A second replica reads the object, and compares it with
+its own blocks. Only then does the sequencer record it. An idle shard writes nothing.
+
+The first [head](../docs/backup.md#one-copy-owns-a-ledger) creates the object `ID/archive-marker`. Nodes then write objects and delete local history only while it exists. So a lost mount, an empty
+mount point and a wrong bucket count as an outage. So does an outdated copy of the archive: it lacks the last recorded head.
+A copy that was made while nodes wrote can have that head and lack another object. It counts as the archive, and the object as [missing](../docs/archive.md#repairs).
+
+Above the limit, a node deletes its oldest blocks, through the last one that an audit has found restorable. So a lost object stops all deletion until it is repaired or declared lost. Every replica first reads their objects whole, and [repairs](../docs/archive.md#repairs) a bad one.
+Those reads are paced until history exceeds the limit by a sixteenth, and while uploads are behind. Blocks that are not yet recorded stay whatever the limit is,
+so choose one above the history of 30 s.
+While the archive is unreachable, history grows beyond the limit. A node whose disk is down to its reserve deletes all archived history, and so resumes
+by itself once the archive is back.
+
+| Also on the disk | Size |
+| --- | --- |
+| Logs and checkpoints | See [sizing](../docs/operations.md#sizing). |
+| The index of random IDs, which is never deleted | 15 bytes per payment. Time-ordered IDs need none. |
+| Filters for deleted IDs whose time is at most 2 minutes ago, or in the next 24 hours | 5 bytes per payment; normally none |
+| The catalog of deleted blocks | About 1 MB per replica and day |
+
+A new replica on a node with `local_history_mib` copies a sibling's checkpoint, its catalog and the blocks after that checkpoint or after the
+archive, and then votes. While the archive fails, it copies all of the sibling's local history. If deleted blocks have random IDs, it reads those blocks from the archive to build its index. Its node is `recovering` until then, and a move waits for it.
+
+A move also waits until its source has verified the objects of the blocks that the destination did not copy. So such a move does not finish
+while the source runs and cannot reach the archive. To remove that node anyway, stop it, and keep its disk.
+
+A replica that has fallen behind its siblings' local history keeps its own blocks. Without `local_history_mib`, it reads the missing ones from the archive.
+While the archive fails, it copies the catalog and the index of the deleted blocks from a sibling, and then serves. It builds the index like a new replica if it lacks
+over 16,384 of those blocks (55 minutes at the default interval), if the sibling runs 0.3.0 or older, or if the transfer changes to the other sibling.
+
+One replica of each shard scrubs its objects, oldest first; while that node is down, their age grows. A pass reads at least 0.5 MiB/s per node, and at least as fast as
+
+## Summary of the long runs
+
+One run each, on 16 one-core VMs with 40M accounts. The VMs shared their hosts, and the archive, MinIO, was nearly saturated.
+
+| Run | Result |
+| --- | --- |
+| 2M/s offered for 30 minutes, with `local_history_mib = 2048` | 2M/s for five minutes, and 1.86M/s overall. The backlog raised the p99 to 137 s. |
+| Per node in that run | 2.3 GiB of memory throughout. Disk use rose from about 3.2 to 4.4 GiB. |
+| Its first minute, read from the archive afterwards | An export of 120M rows in 89 s, and retries of 600,000 IDs in 88 s |
+| 2M/s offered for 25 minutes, with random IDs | 1.38M/s, and 236,997 unknown outcomes. Its verification was interrupted. |
+| An emptied node after the first run, at 1.98M/s | Not seen ready in 4 minutes ([known-15](bug-known-15-emptied-node-stays-unready.md)) |
+| A [restore](../docs/backup.md#restore) into 12 nodes | 190 s |

@@ -82,3 +82,13 @@ A finding marks its span, and every audit then reads that link until it is intac
 `restore_chains` once read no restorable block from `status` on an overloaded machine, and `backup recreate --declare-lost` once failed in a random run.
 Six chains and three recreation tests passed on three cores that also ran the simulator.
 By the code, `status` has no block if the leader answers late, or has not finished its first audit. Neither is a wrong answer, so the chain test now waits for a block.
+
+## The audit in 0.5.0
+
+The sequencer's leader *audits* the archive: it lists all objects, and reads those whose current version no node has verified. A version is
+the size with the ETag or, in a directory, the modification time. The restorable block ends
+before the first missing or corrupt one, until a replica has [repaired](../docs/archive.md#repairs) it. Of a tail, the leader reads only the directory. The pause between audits is 0.25 s per shard and
+1 s per 1,000 objects, and at least 8 s. The audit of `backup create` also reads the checkpoints again, and each shard's newest objects that fit its share of 64 MiB, which may be none,
+and the restorable block does not rise meanwhile. **In other history, only the [scrub](../docs/archive.md#verification-age) and `backup verify` find corruption that keeps the version.**
+The scrub reads only history, so one audit per hour reads the newest checkpoints again.
+If `backup verify` may write to the archive, the next audit then has that history object repaired.

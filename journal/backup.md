@@ -84,3 +84,13 @@ the history, and took 34 s, 25 to 34 s of CPU time and 1.2 GB of memory per node
 | No request goes to an unexpected host | Without keys, the library asks the instance metadata service. The URL must opt in to that. |
 
 Nothing was run against Amazon's own service.
+
+## The design in 0.5.0
+
+- **Backup.** Replicas copy their checkpoints to the archive, and the sequencer's leader writes down how far history is
+  archived. It also [audits](backup-audit.md) the chains, and calls a block restorable only up to their first break. Before a restored ledger is founded, each node computes its shards from those checkpoints and all later outcomes.
+  Founding requires that all nodes have completed the same plan.
+- **Tails.** One replica of each shard writes its verified blocks to the archive at once, in one object per node. A restore applies them
+  through the last block that every shard has, and resubmits nothing ([why](tails.md)).
+- **Heads.** A new generation serves only after its leader has succeeded the archive's newest head. A seal or a foreign head ends the ledger by a log entry,
+  which a deposed leader cannot commit ([why](heads-and-seals.md)).

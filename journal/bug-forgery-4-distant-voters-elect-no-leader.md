@@ -1,6 +1,6 @@
 # forgery-4: distant voters elect no leader
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `forgery`, a model. It breaks F2, also in be566a7.
 
@@ -21,13 +21,16 @@ vote or a recovery, and the time until a follower's first campaign, are unchange
 **Failed attempts.** Timing only the last term did not help, because late pre-vote responses keep starting new terms.
 Without the third timeout, five voters still committed nothing at 450 ms.
 
-**Still open.** Probe responses expire after `recovery_timeout` (1 s), so no recovery completes with a longer round
-trip. That lifetime is a condition of the recovery, so no change to it was attempted.
+**Second fix.** Probe responses expired after `recovery_timeout` (1 s), so no recovery completed with a longer round trip. The median round trip of the probes now counts as that
+measurement too. Above 180 ms it extends a response's lifetime, to at most 2 s, and gives a new generation four round trips before the next recovery.
+The promises, and not the responses, make a recovery safe. The 2 s are the age that any node's revocations may have.
+
+Extending only the lifetime and the wait for an election did not help: the fenced voters have no state until the new leader's snapshot arrives, so the coordinator saw no quorum, and fenced them again.
 
 **Tests** in `crates/sequencer/tests/simulation/failover.rs`:
 - `distant_voters_commit_after_a_restart_and_after_a_leader_failure`: 3 and 5 voters, 160 to 800 ms, 10 seeds each. Without
   the fix it times out at 300 ms. With it, a restart takes at most 7.4 s at 360 ms.
-- `known_bug_voters_do_not_recover_with_a_round_trip_of_1100_ms` is the expected failure.
+- `voters_recover_with_a_round_trip_of_1100_ms` was the expected failure. It requires 32 of 50 cuts instead of 45: the cut window of 8 blocks permits 36 at that distance.
 
 With the tester's script and a development build, commits resume after 8.3 s at 300 ms and 9.1 s at 360 ms (one run each).
 

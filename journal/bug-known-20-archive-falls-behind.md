@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Found in** [independent-check.md](independent-check.md). **Promise:** A1, A4, A6.
+**Found in** [independent-check-rounds.md](independent-check-rounds.md). **Promise:** A1, A4, A6.
 
 **How it shows.** A cluster with an archive is under load: local history exceeds `local_history_mib` by half or more, and an overloaded archive does not catch up after an outage.
 

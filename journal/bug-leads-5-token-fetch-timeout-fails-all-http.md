@@ -35,3 +35,5 @@ That does not meet the test's bound, because the request's own barrier remains. 
 [access-1](bug-access-1-paused-gateway-sends-revoked-payment.md). So it was undone. Accepting the token before that barrier would break E3.
 
 **Cost.** Without a quorum, 503 comes after the timeout (30 s by default) instead of 5 s. `/readyz` still fails within 2 s. If slow cuts halt, a node may hold batches for another 10 s instead of rejecting them.
+
+**Since barriers need no disk write,** the expected failure had 5 HTTP commits against 6 commands in 40 s, in one run on a busy machine. So it still fails, by one payment, and may pass by chance.

@@ -12,7 +12,7 @@ A dropped cut had a latency of zero, whose floor was 0.3 ms with 10 ms blocks.
 **Fix.** A quick rise needs the median of three samples, and the measured capacity omits the fastest one. The cost of another block counts at its own node's rate. Cuts that arrive together share their cost,
 a dropped cut has the age of the oldest one, and the floor is 6 ms or more. Nothing rises while a majority lags.
 
-**Tests.** `one_sample_does_not_raise_the_limit` and the two tests after it in [admission.rs](../crates/sequencer/src/admission.rs) fail on the old controller.
+**Tests.** `one_sample_does_not_raise_the_limit` and the two tests after it in the sequencer's former `admission.rs` fail on the old controller.
 
 **Runs.** The script did not show the bug in one run on 0.3.0, so it was not run on the fix. Only the unit tests are evidence.
 

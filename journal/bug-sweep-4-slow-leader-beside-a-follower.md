@@ -47,3 +47,11 @@ Those numbers precede the fix. The 192 runs of `slow_leader_beside_a_follower_ke
 One of 12 further configurations took 2.99 s. It is the new expected failure, `known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_a_long_pause`.
 
 **Cost.** A follower that is itself slow executes in vain during such a backlog.
+
+**What remains only waits for a second executor.** The fourth cause has [a fix](bug-sweep-6-latency-recovers-late.md), and the expected failure's slowdowns up to 1,600 now pass. With 3,000, a payment takes 12 s,
+which the earlier failure had hidden or the admission window has added. In its trace, the follower resumes at the instant of the slowdown, 5 s behind, and needs snapshots. It takes one of three from the slow node,
+and its lag stays until that ends. Until then only one replica is both current and fast, and [every result needs two](committed-digests.md).
+
+**Failed attempt.** The source is the last sibling to answer that it lacks the blocks. Keeping an earlier one if that answer took over 125 ms gave 12.9 s. Why was not traced.
+
+`replica_that_catches_up_avoids_a_slow_sibling` has the same defect in one seed: a snapshot's 15 chunks come from the slow sibling, and take 6.7 of the test's 8 s. A transfer should leave a slow source, as requests for blocks do.

@@ -1,6 +1,6 @@
 # sweep-7: the simulator's check of moves cannot read a diverged node
 
-Status: not reached
+Status: fixed; a false alarm
 
 **Found by** the simulator, run by a model: seed 24138 of the first 30,000, at `ec25ef9b`.
 
@@ -8,8 +8,8 @@ Status: not reached
 
 **Cause.** Node 2 miscomputes shard 2, and marks its directory as diverged just before the move of shard 0 ends. `StoppedNode::open` refuses such a directory,
 so the check counts none of that node's blocks. It exempts a node whose data a fault destroys after its vote, but does not count this fault as one.
-Whether node 2 had block 18 of shard 0 was not checked.
+Node 2 did have block 18 of shard 0 on its synced disk. It diverged in block 18 of shard 2.
 
-**Next.** Let the check read a diverged directory. Exempting the node would weaken it.
+**Fix.** The check removes the mark from its copy of the disk, and reads the blocks. In the diverged shard, it counts only those before the wrong one. Exempting the node would have weakened it.
 
-**Test.** `known_bug_move_ends_with_a_readable_majority_beside_a_diverged_node` is an expected failure. Any change of timing can end its trigger.
+**Test.** `move_ends_with_a_readable_majority_beside_a_diverged_node`. Any change of timing can end its trigger.

@@ -1,6 +1,6 @@
 # ties-1: After a burst on slow links, the backlog can drain slowly
 
-Status: fixed
+Status: open again
 
 **Found by** the developer `ties`, a model, in the load model. It was not run on real processes. **Promise:** F17.
 
@@ -46,3 +46,6 @@ The margin is small: p99 is still about 0.5 s instead of 0.3 s when the test end
 The test allows 3%, so any change of timing can still fail a seed whose backlog has drained. One variant of the second fix failed the test, although none of its seeds had a backlog at the end.
 
 **Tests.** `congestion_of_rounds_ends_after_a_burst` and `congestion_of_rounds_ends_after_a_burst_in_every_seed` fail without the fix.
+
+**Open again in 0.5.0.** The test of eight seeds failed before [the one controller](one-controller.md), at a p99 of 515 ms, and fails with it, at up to 6.9 s. It is an expected failure, with its bounds unchanged.
+The links are idle between blocks while the certification's window limits the entries. A target of one period there passed more seeds, but let a queue in the network stop the sequencer for 2.15 s.

@@ -29,7 +29,7 @@ serves blocks with its spare CPU, so the delay of its answer is the signal that 
 ## What failed
 
 - **Uncached reads of every record.** At 8,000 to 40,000 payments/s the records are small, and catch-up became
-  [6 to 20 times slower](independent-check.md#fifth-round). Only blocks of 32 KiB or more are now read that way. An emptied
+  [6 to 20 times slower](independent-check-rounds.md#fifth-round). Only blocks of 32 KiB or more are now read that way. An emptied
   node of a local cluster served after 1.0, 0.7 and 1.0 s, against 14 to 20 s.
 - **Changing the sibling as soon as a slow answer arrives.** If its effects were rejected, the timeout changed it back.
   The change now waits until the answer has advanced the replica.

@@ -111,3 +111,15 @@ medians of five interleaved runs:
 The guess that a store-forwarding stall serialized the misses was wrong: the samples only moved to
 other stores. Not tried: staging only the origins and gathering the rows at the flush, and run-length
 encoded results. Each removes a 48-byte write per payment.
+
+## The design in 0.5.0
+
+A frame costs a node far more than an operation does. An idle client sends at once. A busy one sends to each node in a few slots per
+block interval, the last just before the submit deadline that every response announces.
+It takes more slots while its frames are large, which spreads a block's bytes over the interval. A node with many callers allows each
+fewer slots, and then has them skip intervals. It also sends each of them a block's responses in one frame, and keeps them while it
+follows. They tolerate more lateness, and each that leaves moves to a single other row ([why](many-clients.md#frames-on-separate-machines)).
+
+While a node has few callers and spare credit, these frames also carry probes, so a client leaves a silent node within about one interval.
+
+Between nodes with several cores, large frames share a few parallel connections, and small ones have their own ([why](bulk-connections.md)).

@@ -157,7 +157,7 @@ At 8M/s offered, they committed 3.58M/s before and 3.56M/s after.
 
 The figures above are for the first rule: any frame with the flag raised the limit to twice the most that the node had
 ever accepted. A fake node that set the flag after every cut of an overload failed two tests of resent operations. I took
-the fake for wrong and changed it. [A review](independent-check.md#fifth-round) showed that a real node does the same
+the fake for wrong and changed it. [A review](independent-check-rounds.md#fifth-round) showed that a real node does the same
 whenever it renews its budget, so the first fake is back, and the client changed. These rules all use the accepted count once:
 
 | Restores if the limit is below | or after a steady flag for | To | Sent per outcome in the fake's overload | Stall, ms | With failover, ms |

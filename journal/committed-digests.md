@@ -31,6 +31,7 @@ So the digest has two parts of 8 bytes: the chain of effects, which a log record
 - **Flushing only matched blocks stopped repairs.** Three replicas with different unreadable segments never wrote the blocks that they had received. Before its first match a replica executes nothing, so it may flush.
 - **Substituting a briefly silent node beside a dead one halted a scenario.** The node got no rounds, and its links did not let it subscribe. One executor used to hide that. Now no substitution leaves less than a majority.
 - **A foreign log can hold entries of future epochs**, which would hide new entries with the same IDs. Dropping them made its blocks incomplete, so correct copies could have replaced them above a foreign history. The node now exits.
+- **A wrong copy stopped a correct node** (seed 951). It was logged while the task that finished the same block still ran, so history had the block, and the copy counted as applied. The verdict now waits for that task.
 - **The simulator's divergence only rewrote digests in frames**, so no wrong result could ever reach a client. Nodes now really change amounts and references, and get the disks of a second simulated cluster.
 
 ## Cost
@@ -57,3 +58,18 @@ Each balance change has one more addition. With all other changes of 0.5.0 throu
 - Digests do not cover stored history. A machine that lies about it can mislead an ID check, a lookup, a repair or the history of a snapshot.
 - A node that restarts between a wrong snapshot and its comparison exits, instead of asking another sibling.
 - Wrong messages spread within a row, so its correct nodes may exit too.
+
+## The design in 0.5.0
+
+the watermark, copy effects; above it, execute.** A replica opens its checkpoint, applies effects
+from its own log or a sibling's, *matches* the committed digest, and executes from the watermark on. If no sibling's log reaches
+back far enough, it first copies a sibling's checkpoint and history. Before that, it compares its last 1,024 non-empty blocks, or 8 MiB, with
+that sibling's, and exits if they differ.
+
+- **Digests.** Until it has matched, a replica neither executes, votes, answers, writes a checkpoint nor serves a snapshot.
+  It serves a repair only while the ledger is halted. It then compares every watermark that it reaches. Two executors that differ hold the watermark, until the third executes the block.
+  A new, restored or upgraded ledger has no digest until its watermark first rises. A replica that must copy before then takes the digest from its siblings: a majority has it, or all have answered and none differs.
+- **Copies.** Copied effects are logged, and applied only once their hash chain leads to a committed digest. After wrong effects or a wrong snapshot, the replica discards them and asks another sibling.
+  If its own data is wrong, the node exits, and refuses to start on that directory. Digests do not cover stored history: a machine that lies about it is outside the fault model.
+- **Account checksums.** Every two accounts have a checksum in memory, which reads, scans
+  and checkpoints verify. A mismatch ends the process. Their sum is in the digest, which makes a snapshot verifiable.

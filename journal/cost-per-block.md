@@ -53,6 +53,25 @@ The remaining profile is flat. With early cuts at 50k/s, the event loop has 60%,
 | One request per node instead of one batch per shard, whose checks are per batch | About 8% |
 | Encoding a response frame once. The send queue now measures it first. | 1.5% of `national` |
 
+## A second attempt
+
+[Inline jobs](inline-jobs.md), [less work per payment on the loop](loop-work-per-payment.md) and [frames that follow outcomes](early-cuts.md#frames-that-follow-outcomes), beside `14d9c165`.
+The newer build also has the admission window and changes of the executor and of reads. Three one-core nodes with 60 shards and 2M accounts, on disk, with LTO, in three alternating runs of 7 s.
+Two such clusters ran at a time on an otherwise idle 32-core VM. Its host delayed the first and third run of `14d9c165`.
+
+| Measure | `14d9c165` | After | Target |
+| --- | --- | --- | --- |
+| CPU time per node and block, as the slope from 200 to 25 ms blocks at 50,000/s, ms | 9.8, 7.6, 5.9 | 7.1, 7.8, 7.2 | 2 |
+| p99 with early cuts, ms: `peak`, 50,000/s | 45, 20, 27 | 25, 17, 22 | 15 |
+| `peak`, 1.8M/s | 655, 194, 659 | 197, 115, 274 | 50 at 80% of capacity |
+| `contended`, 0.6M/s | 465, 195, 279 | 153, 307, 377 | 100 |
+| `national`, `--rate 125k` | 155, 121, 93 | 108, 79, 94 | 100 |
+| CPU-s per million writes of that, with 200 ms blocks | 14.4, 12.9, 11.4 | 10.4, 10.1, 11.1 | 5 |
+
+**The fixed cost did not fall measurably.** With early cuts at 50,000/s, the tasks now have 37% of a node, the loop's bookkeeping 37%, and sockets, wake-ups and the log the rest.
+Per shard, that bookkeeping is the log's index (7%), decisions and digests (5%), the exchange (3%) and the sequencer's reports and cuts (5%).
+Six shards took 2.8 ms per block where 60 took 6.3 ms. So 2 ms needs a node to execute and log its shards as one unit, and no grouping of messages reaches it.
+
 ## A second snapshot
 
 The smaller decisions changed the timing of the recovery with unscaled snapshot chunks, which then installed 25 snapshots for 24 shards. A quarter of its seeds had always done so.

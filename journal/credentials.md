@@ -56,5 +56,4 @@ Tests on real processes found two lockouts, which `crates/cli/tests/cluster/rota
 
 ## Known weakness
 
-A settlement's ID has 40 bits of a non-cryptographic hash of its parent and key. A caller who knows both of another's future settlement can search for a payment and a key of its own with
-that ID. The other's settlement then gets `id_conflict`, and needs a new key. This follows from the format, and was not tried.
+A caller can occupy the ID of another's future settlement ([tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md)).

@@ -33,3 +33,15 @@ Single runs of `peak` on the same 16 one-core VMs, minutes apart. The second row
 
 On 12 eight-core machines at 20M/s, the p99 from a cut to the first replies was 297 ms for a caller's own row, and 197 ms for the fastest.
 [Scaling](scaling.md) has the switch alone, on 48 machines.
+
+## The design in 0.5.0
+
+Rows stall independently. So after each grant round a replica sends each sibling the changed *decisions* for that sibling's entries, and a
+writer replies once two replicas' copies are equal ([why](bug-known-3-tied-replicas-answer.md)).
+
+- Decisions may be lost, repeated or reordered. The writer's own replica repeats them all once the block is *verified*: a sibling or the watermark has the same digest.
+  It counts any mismatch, which stops no node.
+- Answers to queries, pages of the feed and uploads to the archive wait until their block is verified.
+- One replica's result suffices only in a single row.
+- They never extend the writer's ID check. A writer that lags by half of the ID window rejects batches.
+- A read keeps its minimum block. A replica that trails two siblings redirects it to them ([why](read-redirects.md)).

@@ -87,3 +87,24 @@ All of it concerns only data of older releases. It follows from reading the code
 - A file without a manifest entry that was already cut exactly at the end of a complete forgery is accepted, as 0.4.0 would have. For a full segment that a large one follows, a forged list of parts is enough, because it is not read whole.
 - A segment with an exact forgery is ambiguous if it also has a torn append, or the distance of 1 MiB. It counts as corrupt, and is kept. Siblings repair it unless their copies are ambiguous too.
   The log then has the name to give it if the older release exited normally.
+
+## Files of releases up to 0.4.0
+
+Their names have no `VERSION`. A node renames each file when it first opens its shard. That needs no free space, and continues after a crash.
+
+| Written by | The first start reads |
+| --- | --- |
+| 0.4.0 | The checkpoints, and `shard-N-manifest`, which it then deletes |
+| 0.1.0 to 0.3.0 | The checkpoints, all index runs, and the segments that are not full or may have been growing. For 0.1.0 that is all history. |
+
+A file whose end cannot be established keeps its name, and is [corrupt](../docs/operations.md#the-scrub). Stop a release up to 0.3.0 with SIGTERM if you can: a segment in which a
+caller has forged a trailer is ambiguous after an interrupted append. If such a segment is ambiguous after a normal exit, the log has the name to give it.
+
+## Names and origins in 0.5.0
+
+`VERSION` is `GENERATION-LENGTH-CHECKSUM`, such as `0-8192-88454ea59a06c5b2`. A node reads a file's trailer only at that length, and requires that
+directory checksum, so stored operations never pass for a file's end. A replacement has the next generation, and a start removes the lower ones.
+
+A start quarantines each such file that `shard-N-own-files` omits, and the replica repairs it like a missing one. The file of another node has valid checksums, but can hide IDs.
+If the list is missing or corrupt, or omits the checkpoint, the node uses the checkpoint's copy of it. With neither, it keeps only files that a release up to 0.4.0 has written. Those releases recorded no origin, so the first start after the upgrade trusts their files.
+A node exits if its segments differ from its checkpoint in the last block that both cover, or from a block that it applies.

@@ -27,3 +27,14 @@ With one crash of the consumer, `export payments --cursor C | consumer` delivere
 
 The lineage and the filter are in the cursor itself. A second file would keep the old format, but be left
 behind when a cursor is copied to another host, which is when the lineage is most likely to differ.
+
+## The cursor in 0.5.0
+
+The cursor's first line is the block. Its second line has the ledger's lineage, the `--account` filter and the partition.
+Resuming with another of these, or with a `--from-block` that skips blocks, is an error.
+
+A resumed feed repeats nothing. After SIGKILL, a failed write or a power loss, the output may end with rows of blocks after the
+cursor. The resumed feed removes a partial last row from the file that it appends to, and skips the rows that the file already has. For
+that, the cursor's third line has the file's length at its block. If the export cannot read a file of another length, it stops.
+In an append-only file (`chattr +a`), it cannot remove a partial or lost row, and stops; clear the attribute for one run.
+If you resume into another file, drop the old file's rows after that block.

@@ -1,6 +1,8 @@
-# One flow controller
+# A budget from the leader
 
-It replaces the [per-node budgets and client windows](overload.md). Figures are single runs on 16 one-core VMs with 40M
+[One window per node](one-controller.md) has replaced this design.
+
+It replaced the [per-node budgets and client windows](overload.md). Figures are single runs on 16 one-core VMs with 40M
 accounts, in steps of 10 to 15 s. The hosts slowed down during the work: the first release held 4M/s at first, and
 3.4M/s later. So only runs on adjacent new ledgers compare, and those are marked.
 

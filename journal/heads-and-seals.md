@@ -78,3 +78,27 @@ creates its successor and lists again. A head has a committed log position, the 
 - A restore seals only the archive that it reads. It cannot see a restore from a copy of that archive or one by an earlier release, or fence a cluster of an earlier release before its upgrade.
 - A leader whose node file lacks `archive` writes no head.
 - A copy takes the lineage if the original writes no head during the watch, as when it is stopped. The original is then fenced.
+
+## Details in 0.5.0
+
+An archive outage does not halt a running cluster. But after a restart of all nodes, or any other loss of the sequencer's quorum, the cluster serves only once it has written a head.
+It first checks that no tail has a block that its disks lack, and watches for 2 s that no other head appears. So a disk snapshot of a running cluster is fenced, and the original goes on.
+If the archive is gone, and the disks are the current ones, `mergeledger archive declare-gone` or [`backup recreate`](../docs/backup.md#start-a-lost-archive-again) ends that wait.
+The cluster then commits, but uploads nothing until it has written a head.
+
+If several backups of the ledger reach the block, the restore first reads them whole, until one is intact.
+
+If the checkpoints have a wrong supply, the restore repeats itself with the supply of all history. So that error needs declared losses, and no block after them is then reported as restorable.
+
+| Name below the URL | Content |
+| --- | --- |
+| `ID/history/SHARD/BLOCK` | The shard's operations and outcomes from that block on. **Never delete one.** |
+| `ID/id-digests/SHARD/` | One empty object per history object, whose name has the count and a hash of its IDs. A [loss declaration](../docs/archive.md#lost-objects) with `--ids` needs them. |
+| `ID/repairs/SHARD/` | [Replacements](../docs/archive.md#repairs) of history objects, the IDs and declarations of lost ones, and the audit requests of `backup verify` |
+| `ID/archive-marker` | Nodes write to the archive only while it exists. A restore does not need it. |
+| `ID/heads/NUMBER` | The last 32 [heads](../docs/backup.md#one-copy-owns-a-ledger). **Never delete the newest.** |
+| `ID/verified/` | One empty object per verified version of an object over 256 KiB. If one is deleted, an audit may read that object again. |
+| `ID/tails/BLOCK-NODE-NONCE-BYTES` | One node's newest blocks, through `BLOCK`, and new assets. A stopped ledger's last blocks are only here. |
+| `ID/backup/points/BLOCK-TIME` | The assets, and how far each shard's history is verified |
+| `ID/backup/checkpoints/SHARD/BLOCK` | The shard's accounts at that block. A restore loads only those that a second replica has confirmed. Older ones may be deleted; that only slows a restore of an old block. |
+| `ID/backup/audit` | What the audits have verified. It may be deleted. |

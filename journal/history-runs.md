@@ -1,6 +1,6 @@
 # Runs with a growing history
 
-The runs of releases 0.1.0 and 0.2.0. [The performance page](../docs/performance.md#history) has the current figures.
+The runs of releases 0.1.0 and 0.2.0. [The performance page](../docs/performance.md#history) summarizes [the latest runs](#at-4e007bc).
 
 ## Method
 
@@ -84,3 +84,27 @@ filters and the creation of the accounts, but not the log or the checkpoints.
 | --- | --- | --- |
 | Time-ordered | 1 billion | 28.0 |
 | Random | 106 million | 42.8 (one run) |
+
+## At `4e007bc`
+
+```sh
+scripts/benchmark-history.sh --millions 400 -- --rate max --threads 2 --warmup 2s --duration 15s
+scripts/benchmark-history.sh --millions 50 --cache-mib 16 --node-core 16 -- \
+    --workload random-ids --accounts 100000 --rate max --threads 2 --warmup 2s --duration 15s
+```
+
+The script repeats `bench` on a single node with one core and 24 shards, until history has the requested size. The load is closed-loop,
+so the rates are throughput, not capacity: p99 was 0.8 to 1.8 s. Both commands ran once, concurrently, on a 32-core AMD EPYC VM at `4e007bc`.
+
+| IDs | History, million payments | Repetitions | Committed/s | CPU-s/M | Stored bytes per payment and replica |
+| --- | --- | --- | --- | --- | --- |
+| Time-ordered | 0 to 177 | 4 | 2.54M to 2.69M | 0.38 to 0.40 | 28 |
+| | 177 to 420 | 5 | 2.47M to 3.62M | 0.28 to 0.42 | 27 |
+| Random | 0 to 20 | 1 | 1.05M | 0.82 | 42 |
+| | 20 to 27 | 2 | 204k to 219k | 4.5 to 4.7 | 42 |
+| | 27 to 50 | 9 | 130k to 161k | 5.9 to 7.6 | 43 |
+
+Resident memory was 1.7 to 2.1 GiB with time-ordered IDs, and 1.3 GiB with random ones.
+
+The cache of 16 MiB holds the filters of about 8 million random IDs, so those rows show the cost past the [sizing rule](../docs/operations.md#random-ids).
+The index fitted in the page cache, so they exclude most of the disk's own cost.

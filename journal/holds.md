@@ -57,7 +57,7 @@ A block releases at most 131,072 holds over all shards, or 2,048 per shard if th
 ## Memory
 
 A heap by expiry would take 12 bytes per hold, and hashbrown's index up to 23 under churn. Instead the holds are a dense array in pages of 256, each with a lower
-bound on its expiries. The index is a Robin Hood table of 4-byte entries that is 72 to 88% full. The order of the array is replicated, because it selects a block's expiries.
+bound on its expiries. The index has 4-byte entries, at first in a Robin Hood table and [now in buckets](executor-passes.md), and is 77 to 84% full. The order of the array is replicated, because it selects a block's expiries.
 
 | Hold | Bytes, at most |
 | --- | --- |
@@ -82,3 +82,17 @@ and its load 337 ms. With postcard instead of columns, that was 79 ms and 45 byt
 
 `peak` with 400,000 accounts and 2 threads, in three alternating pairs, took 134, 128 and 98 ns per payment before this change, and 128, 123 and 121 ns after it.
 The machine's noise exceeds any difference.
+
+## The design in 0.5.0
+
+A settlement's legs depend on the previous block's outcomes. So a shard with holds, settlements or expiries puts only a marker into its first demands. If any shard
+has done so, a *settlement round* follows with their exact demands, and the owners handle both messages as the first pass. Other blocks have no such round.
+
+A remainder is a budget of one shard. In order of position, a settlement is *reserved* if it fits after all earlier reserved ones. Any other waits until those are
+decided, and is then refused or deferred. A release of held funds needs no grant, and takes its amount last. The limit on open holds is another such budget.
+
+Some refusals leave a settlement's key unused. So another request with that key gets `id_conflict` only once the first has a record. Until then each block skips it,
+and its writer appends it again.
+
+An idle block has no rounds, so a replica with a due hold appends an entry without operations. The block that takes it releases the shard's due holds, as does
+every block in which the shard executes a hold or a settlement. A block releases at most 131,072 holds, or 2,048 per shard if that is more.

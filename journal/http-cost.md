@@ -44,4 +44,4 @@ With 9,000 connections a single payment took 100 µs, against 86 with 64 (one ru
 ## What remains
 
 The profile of single requests is flat: the kernel has 31%, `h2` with `hyper` and `http` 15%, the allocator 10%, tokio 8%, and axum with tower 6%.
-The targets need an HTTP/2 server without a task and a header map per stream, for the few hot routes. Until then, callers should batch, as the libraries do.
+[A server without a task per stream](http-2-server.md) followed.

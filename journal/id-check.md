@@ -65,3 +65,16 @@ Failures among the first 1,000 seeds. The two rare ones have a scripted scenario
 | A reply uses the entry's indices | 0 | No outcome; conflicting outcomes |
 | A reply omits skipped operations | 90, and no other | Lost outcome |
 | A failed read means "new" | 765, and one other | Export against lookups |
+
+## The design in 0.5.0
+
+- The replica that accepts a batch searches all history through its verified block C, and writes C into the entry. It answers
+  repeats and conflicts from their stored outcomes, and leaves them out of the entry.
+- An ID that needs a read waits in its connection's queue, and the rest of its batch goes on. A failed read rejects the batch. It
+  never means that the ID is new.
+- Every replica then searches the *ID window*: history after C, the deferred queue, and the IDs that an unfinished block has admitted.
+  History keeps those blocks in memory, except just after a start. Under a backlog or frequent lookups, one rolling hash index covers them ([why](small-lookups.md)).
+- A block skips an entry whose C is more than 16 blocks, or 3.2 s at `min_block_interval` if that is more, before it. The entry gets no outcome, and its
+  writer checks and appends it again. An entry of disk format 1 has no C, and every replica searches all history for it.
+- Digests do not cover the writer's search. So every replica searches its whole history for a sample every eighth `block_interval`, and
+  [`audit`](../docs/cli.md#audit) checks a range of blocks in full.

@@ -52,3 +52,29 @@ For a failed writeback, SQLite now syncs each commit and checkpoint, and an I/O 
 **Cost,** not measured: each start reads all columns of the whole store, ClickHouse scans use `FINAL`, and an older store is compared once with the whole feed.
 
 **Unnoticed until the next audit:** a copy over a running SQLite file that starts and ends within one checkpoint. [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md) has the checks of ClickHouse since 0.5.0.
+
+## Behavior in 0.5.0
+
+| Read | Result |
+| --- | --- |
+| Entries, or payments by reference | A page ends before the lost blocks, and the next one is `blocks_lost`. Entries before them need `to_block`. |
+| A balance before the first loss | As usual |
+| A balance after the last loss | Counted back from the ledger's current balance, so it waits for the index to reach the current block. |
+| A balance within or between losses, or at a time that no operation of their partition separates from them | `blocks_lost` |
+
+Each block is stored with a checksum of its rows. At its start, the indexer runs an *audit*: it reads the whole store and compares the checksums.
+After every query and write, it checks whether anything else may have changed the store, such as a restore, a restart, another program's
+write or a failed sync. If so, it audits again, and rewrites the blocks from the first wrong one. Reads wait for the blocks that they need.
+
+A corrupt SQLite index is deleted and rebuilt. If neither its header nor its schema identifies it as an index, the indexer exits, and you delete it. If a store has rows that the ledger lacks, the indexer exits, and needs an empty store.
+
+Concurrent reads share the check that follows them, which runs at most every 50 ms. Reads and indexing wait for an [audit](../docs/statements.md#lost-rows) after each restart of the server and each `ALTER`, and if the server merged parts while the indexer was paused or cut off for 10 s. Its duration grows with the store.
+
+After any change to the tables, a read gives the right answer or an error:
+
+| Change | Effect |
+| --- | --- |
+| Another column, column order, index or codec | None, after the audit |
+| Deleted or changed rows; a dropped partition or table | The indexer writes the rows again. |
+| A TTL; another engine or key; a dropped, renamed or retyped column | Reads fail, and `status` names the table. Undo the change, or drop the table to have it rebuilt. |
+| A row policy that hides rows from the indexer; a setting that truncates or caches its results | Reads fail until you remove it. |

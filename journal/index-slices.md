@@ -52,3 +52,35 @@ tmpfs rejects `RWF_NOWAIT`, so each read there also makes a prefetch call. No ru
 | Random | 170 | 114 | 44 |
 
 So IDs whose ages vary that much cost about as much as random ones. They have index entries, and only the runs that have no key in their range need no filter for them.
+
+## Through a node
+
+One node with two workers, 12 shards and `history_cache_mib = 4`, which holds 3.3 million IDs at 10 bits each. `bench --workload random-ids` at 100,000/s, with the index in the page cache. One run on a busy machine:
+
+| IDs, as a multiple of that | 0 to 1 | 1.5 | 2 | 3 | 4 to 4.7 |
+| --- | --- | --- | --- | --- | --- |
+| Node CPU µs per payment | 1.6 to 2.0 | 2.8 | 3.4 | 4.1 | 4.6 to 6.0 |
+
+So a saturated node would keep about 40% of its first rate, and **the target of 60% at ten times the memory is missed**. Over a third of `history_benchmark`'s samples at that size are the kernel's
+search of the page cache and its copy. A mapping would avoid both, but turns a read error into a signal. A cold page cache was not measured.
+
+## Sizing in 0.5.0
+
+divided by the nodes in a row. The default follows from the machine's memory, or from its control group's limit, and the node
+logs it at startup. With 4 GiB it holds about 1.2 billion IDs: the IDs of 50 minutes at 2M/s in rows of 5.
+
+Up to half of what the filters leave keeps recent payments in memory, as far back as lookups and refunds frequently reach. A payment takes about 10 bytes more there than on disk.
+
+Above about 10 million accounts per node, the default shrinks by the memory of the further accounts. Set a lower value if nodes share a machine; `local start` does.
+
+Past that size, a new random ID needs up to one disk read, on the node that accepts it. The rate of random IDs then depends on the
+disk's random reads per second. The reads per ID level off at about five times that size:
+
+| Random IDs, as a multiple of what the memory holds | 1 | 1 to 2 | 2 to 3 | 3 to 4 | 5 to 6 | 9 to 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reads per new ID | 0.04 | 0.35 | 0.66 | 0.78 | 0.87 | 0.94 |
+
+These were [measured](index-slices.md) with `history_benchmark`. A read takes about 1.5 KB and 3 µs of CPU time, besides the disk's own cost.
+Time-ordered IDs whose ages vary by minutes or more cost about as much CPU time as random ones, and take memory while new IDs can fall among them.
+The rate keeps falling while the index outgrows the page cache: [three one-core machines](archive.md#second-long-runs) with an earlier release committed
+about 280,000/s at 3 times that size, and 141,000/s at 10 times.

@@ -7,7 +7,7 @@ Indexing at the account's owner would send every payment of a hot account to one
 
 ## Choices
 
-A separate process follows the feed into SQLite or ClickHouse. [Statements](../docs/statements.md#speed) has the current
+A separate process follows the feed into SQLite or ClickHouse. [Statements](../docs/statements.md#speed) has the main
 figures. The alternatives in this list were not built.
 
 - **Discovery.** The indexer registers its address in the cluster's configuration. An address in node files and profiles would
@@ -67,3 +67,31 @@ then dirties a page of its own; this was not profiled.
 
 Cold reads. `measure_clickhouse`, with its inserts and audit, was also run on the engine of ClickHouse 26.12, but only 18.16 was tested as a server.
 [Feed speed](feed-speed.md) has the runs on separate machines, and [index integrity](index-integrity.md) the detection of lost rows.
+
+## Measurements of 0.3.0
+
+The first two tables are of 0.3.0, which computed no checksums. Reads ran one at a time, with no concurrent writes, on a shared 32-core AMD EPYC. Each cell is the slowest of three or more runs, except in the last row.
+
+| Last 20 entries, p50 / p99 | Wallet | Hottest merchant |
+| --- | --- | --- |
+| SQLite, 2M payments | 0.9 / 2.3 ms | 1.1 / 2.3 ms |
+| SQLite, 20M payments | 2.1 / 6.5 ms | 2.2 / 6.7 ms |
+| ClickHouse, 500M payments | 48 / 74 ms | 36 / 53 ms |
+| The same, in the first 20 s after loading them | 81 / 147 ms | 35 / 64 ms |
+
+SQLite had `bench --workload peak` on 1M accounts, and [measure-index.py](../scripts/measure-index.py) read through a gateway with `min_block=0`.
+[measure_clickhouse.rs](../crates/indexer/examples/measure_clickhouse.rs) read synthetic payments of 40M accounts directly from ClickHouse 18.16.
+Its files were in memory, and the machine's load average was about 85.
+
+| Indexing `peak` | Payments per second | Highest lag | Disk per payment |
+| --- | --- | --- | --- |
+| SQLite, a backlog from 2M to 20M payments | 82,000 | | 150 bytes |
+| SQLite, at 20M payments, for 60 s | 20,000; 40,000 | 22; 35 s | |
+| ClickHouse, from 16 one-core VMs with 40M accounts, for 60 s | 2,000,000 | 7.6, 3.2 and 3.4 s in three runs | 65 bytes |
+
+ClickHouse and the indexer shared an 8-core VM, and used 7.5 to 7.9 cores. **Eight cores leave no reserve at 2M payments/s**: the first run was
+falling behind, and merges cost more as the table grows. The ledger's p99 was 369, 455 and 328 ms with the indexer, and then 322, 334 and 301 ms without.
+
+SQLite writes on one core. The indexer's memory peaked at 1.3 GB, and SQLite's write-ahead log can exceed 1.6 GB under a backlog.
+
+A past balance is one lookup on SQLite. ClickHouse sums the account's entries, which took about 200 ms for 3M of them.

@@ -90,3 +90,34 @@ In general an account causes at most four entries per shard, side, age and tier 
 - <https://scilit.net/publications/dfb9490ba5a1cc3b286f61aeab80adcd>
 - <https://www.bartoszsypytkowski.com/state-based-crdts-bounded-counter/>
 - <https://tractat-us.github.io/kuilt/guide/crdt-bounded-counter.html>
+
+## The design in 0.5.0
+
+A payment becomes one delta per (account, side, asset). Its net amount counts towards the floor or the
+ceiling, and its gross amount towards the cap. A block has one to four passes of two rounds, and ends
+with a demand round that has only releases ([why](netting.md)).
+
+| Round | Direction | Content |
+| --- | --- | --- |
+| Demand | shard to owner | Per key, rank and kind, the total, the smallest delta and the number of deltas. In the first pass, account creations and updates, which apply first. Later, only for *limited* accounts, and the releases of refused and deferred payments ([why](renewals.md)). |
+| Grant | owner to shard | Only the grants that fall short of their demand, each with the limit's unused allowance. An account with such a grant in the first pass is limited, and each shard that demands it is told. |
+
+The owner grants by age, then size tier (small payments first, from the second pass on;
+[why](pass-count.md)), then by shard, in an order that a hash of the block number rotates and that alternates between nodes. In the
+first pass, a shard with traffic in both directions first gets a proportional reserve.
+
+The shard commits what fits its grants plus the credits that it has committed itself. It refuses a
+payment that exceeds an unused allowance, and demands the others again. Every shard's credits are
+spendable in the next pass. What the last pass leaves undecided is deferred to the next block, and
+refused as `contended` at age 4.
+
+Each side has four limits: the floor or ceiling, the cap per block, the lower remainder of its [daily and monthly caps](../docs/period-limits.md), and its daily count.
+A demand's *kind* decides which apply ([why](held-amounts.md)): a refund draws on no period limit, and a hold frees no room under the ceiling. A capture or void
+of held funds draws on none. A captured amount is reserved like any other, and each shard sends the payer one sum of released funds. What they free is usable from the next block.
+The owner resets a usage by the block's time when a block next names the account, and effects carry its differences ([why](period-limits.md)).
+
+This is [rules version](../docs/formats.md#versions) 4, which has the outcomes of 2 and 3. A block that was cut under version 1 always executes under
+it, in `executor/src/version1/`.
+
+A block is *idle* if its cut and the four before it are empty, so that nothing can be deferred. Every shard executes it
+without sending or awaiting a round ([why](idle-blocks.md)).

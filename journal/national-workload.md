@@ -44,3 +44,14 @@ the run of 8M accounts took 61 CPU-s and 9.2 GiB, on a busy machine. The last ro
 | How is a run verified? | The checker needs 250 bytes per payment. A linear checksum of balances cannot see holds, daily limits or expiries. | The feed's consumer, which the workload needs anyway, replays every block. An order-independent digest ties the feed to the replies. |
 | When is midnight? | The offset is part of each wallet's creation, which precedes the run by an unknown time. Updating all wallets later has the same problem. | The merchants have no limits, so they are created first, and their time predicts the start. A late set-up moves midnight earlier in the run. |
 | What does an overloaded generator drop? | The first version dropped any write. A repeat of a dropped write was then a payment that no reply accounted for, and the run reported a violation. | After the first drop it sends no repeats. |
+
+## Verification on several machines
+
+One thread replayed the feed beside the step, behind an unbounded queue. After 20 s at 1.25M writes/s on 40M accounts it needed 67 s more, and 1B accounts would not fit its machine.
+
+| Option, compared by reasoning | Result |
+| --- | --- |
+| Each generator replays its partition of the feed | It sees all settlements of a payment, but not all debits of an account, so no floor or daily limit can be checked. |
+| Each generator reads the whole feed during the step | One consumer took about a tenth of the nodes' CPU time, so several would change the workload. |
+| The generators exchange postings | They have no connection to each other, and need none otherwise. |
+| **Partitions during the step, and a replay afterwards** | Chosen. Each thread of each generator sees every record, and keeps the accounts and purchases of its shards. The closing scan is divided likewise. |

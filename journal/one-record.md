@@ -43,3 +43,12 @@ The two series of the first row differ by 3 points, so that is the precision. Th
 
 The first version took the supply from postings alone. An account that opens with balance 0 has none, but released effects list its asset with
 a change of 0. The pinned hashes of 0.2.0's effects caught that. It would have split the replicas of a block that was cut before an upgrade.
+
+## The design in 0.5.0
+
+History stores an operation's request, its refusal or the *actual legs* that the request does not state, and its *actor*. Only the request counts for
+`id_conflict`. `iter_postings` in `types` alone defines what a record does to balances, for restores, the indexer, imports and exports.
+From rules version 5 on, a block's digest covers its whole operations.
+
+Actors are an append-only list in the sequencer's state, and their scopes never change. A node checks all that a request states. The executor checks a
+settlement's actual legs, which any later configuration can therefore replay ([why](credentials.md)).

@@ -67,3 +67,23 @@ That moved a node to two relays that it could not reach, 10 s into an outage (59
 
 A relay that the leader could not reach still forwarded reports, and the nodes behind it refused to be its proxy, because their own pushes were overdue.
 With one group, that stopped all cuts (1 of 96,000 seeds). A relay that asks for a proxy is now replaced, and a node whose proxy is the leader can be one.
+
+## The design in 0.5.0
+
+Nodes exchange the feed, reports and requests with the sequencer's leader. Above 24 nodes per core of the leader, or 192 in all,
+the feed and each report pass through both relays of a node's group ([why](sequencer-messages.md#relays)).
+
+When any of that traffic is overdue, the node asks
+other nodes in turn to be its proxy. Both ends then also send that traffic through the proxy, until the link works again.
+Raft uses no proxy, so a voter that needs one is replaced like a failed voter.
+
+A node judges in one place whether it can serve a shard (`node/src/replica/service.rs`; [why](partial-partitions.md)). It rejects batches unless:
+
+| It can | That is |
+| --- | --- |
+| Write | Its log accepts records, and its disk has more free space than the reserve. |
+| Report | Cuts reach it, and its reports reach the leader. |
+| Certify | The watermark is not far past an entry that no majority has acknowledged. An idle writer sends pings instead, which siblings answer after a log write. |
+
+If its ID checks, entries or pings were repeatedly late, it still accepts batches, but clients prefer its siblings. A lag behind the watermark
+counts only if an idle node's log writes are slow too, if fewer than two siblings answer it, or during an upgrade from rules version 2, when siblings send no decisions.

@@ -190,7 +190,7 @@ Use [gateways](../docs/api.md) for more than about 300 callers.
 
 ## Release 0.3.0
 
-[The performance page](../docs/performance.md#separate-machines) has the method and every run of 60 s at `981ab1c`. A target of capacity is met only if each
+[The last section](#runs-of-60-s-at-981ab1c) has the method and every run of 60 s at `981ab1c`. A target of capacity is met only if each
 of three runs sustains it. (a) marks an earlier build.
 
 | Target | Figure | Result |
@@ -264,3 +264,79 @@ The later, lower figures could also be a regression. So I alternated the builds 
 
 The last two rows are an open regression. `ff78805` already has it (1.28M/s and 4.1 s, once). With only the wider [admission window](admission-window.md) (`f1ddecf`) undone,
 two runs committed 1.62M/s and 1.94M/s, with gaps of 2.2 and 0.3 s. A wider window gained 22% on 12 x 8, so it should depend on idle cores, or be reverted. The two builds were not compared on eight-core machines, so it may also explain their saturated runs.
+
+## Runs of 60 s at `981ab1c`
+
+Each node is a VM with one or eight AMD EPYC cores and 4 GiB per core, and the generators have VMs of their own. The ledgers have 40M accounts.
+The MTU is 60,000 and the round trip about 2 ms. Traffic is tunnelled on the nodes' own cores, which limits a machine to 230 to 450 MB/s.
+The VMs share their hosts, and several of these clusters ran concurrently. The hosts took 2 to 4% of the median VM's CPU time, and up to 38% of single VMs'.
+The commit is `981ab1c`. Every run was verified with no violation.
+
+```sh
+mergeledger init topology.toml --output-directory deployment    # then `start` on each node, and `bootstrap`
+mergeledger bench --profile deployment/admin.toml --workload peak --accounts 40M --rate 23M \
+    --warmup 3s --duration 60s --threads 6 --generator-count 5 --generator-index 0   # and 1 to 4
+```
+
+Each pair of a `peak` run and a `contended` run had a new ledger, and lasted 60 s each. After a run that was not sustained, the next one
+offered less. Every run is listed, in order. A bold p99 is not sustained.
+
+| Machines x cores | Workload | Offered, M/s | Committed, M/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| 16 x 1 | `peak` | 4.0, 3.1, 3.1 | 3.37, 3.07, 3.07 | **12,780**, 381, 365 |
+| | `contended` | 1.4, 0.92, 0.92 | 1.00, 0.89, 0.89 | **27,001**, 365, 334 |
+| 12 x 8 | `peak` | 20.3, 13.2, 11.6 | 10.3, 12.8, 11.5 | **33,292**, **1,589**, **610** |
+| | `contended` | 7.4, 5.1 | 5.5, 4.8 | **23,986**, **1,409** |
+| 24 x 8 | `peak` | 35.5, 23.1, 23.1 | 24.5, 22.8, 22.8 | **20,447**, 362, 350 |
+| | `contended` | 12.7, 8.4, 8.4 | 9.1, 7.9, 7.9 | **22,413**, 385, 348 |
+| 48 x 8 | `peak` | 61.0, 40.3 | 43.8, 39.9 | **17,302**, 367 |
+| | `contended` | 23.2, 15.1 | 14.9, 14.4 | **25,428**, 420 |
+| 96 x 8 | `peak` | 101.5, 89.3, 78.6 | 100.4, 88.3, 77.7 | **1,180**, **594**, **573** |
+| | `contended` | 37.9, 24.6, 21.4 | 20.1, 23.3, 20.3 | **28,574**, **532**, 492 |
+
+About 1% of `peak` and 5% of `contended` are refused for insufficient funds, so a cluster that keeps up commits less than is offered.
+A p99 of seconds is the queue of an open-loop generator in front of a saturated cluster. A few slow machines can decide the capacity:
+[other sets of VMs](#other-machines) committed up to 50% more.
+
+![Committed payments per second against the number of eight-core machines](../docs/images/growth.svg)
+
+Release 0.2.0 (`e72dacc`) was offered the first rates on the same VMs, once for 15 s. The 16 committed 2.60M/s of `peak` and 0.96M/s of
+`contended`, and the 24 committed 20.8M/s and 8.5M/s.
+
+Many one-core machines gain less (`4e007bc`, single runs). For 15 s, 192 of them kept up with 12M/s of `peak` at a p99 of 461 ms, and committed
+13.3M/s of 18M/s, and 10.6M/s of 24M/s. Saturated with `contended`, they committed 1.7M/s and 2.1M/s, and 48 of them 1.3M/s.
+
+### Sizing
+
+These rates are about 80% of the worst run above, which leaves room for a slow machine. They are derived, so confirm them with `bench` on your hardware.
+
+| Machines x cores | One leg, few refusals (`peak`) | Several legs, balances that run out (`contended`) |
+| --- | --- | --- |
+| 16 x 1 | 2.4M/s | 0.7M/s |
+| 12 x 8 | 8M/s | 3.8M/s |
+| 24 x 8 | 18M/s | 6M/s |
+| 48 x 8 | 32M/s | 11M/s |
+| 96 x 8 | 62M/s | 16M/s |
+
+A shard executes on one core at a time, so a row uses at most as many cores for execution as the ledger has shards. A ledger of 60 shards
+therefore cannot use more than about 24 eight-core or 180 one-core machines. The [default `shard_count`](../docs/operations.md#deployment) fits the initial size:
+set it in the topology if the cluster will grow several times over.
+
+A ledger of 60 shards grew from 12 to 48 eight-core machines at 10M/s, and its worst second had a p99 of 485 ms. In runs of 12 s, it then
+kept up with 36M/s at a p99 of 449 ms, and with 48M/s at 598 ms.
+
+### Other traffic
+
+Each value is one run.
+
+| Machines x cores | Traffic | Offered/s | Duration | p99, ms |
+| --- | --- | --- | --- | --- |
+| 16 x 1 | `checkout` | 2.53M | 60 s | **13,631**, 383, 317 |
+| | `pools` | 2.53M | 60 s | **9,437**, 332, 299 |
+| | `bursts` | 2.53M | 60 s | **6,652**, **506** |
+| | `random-ids` | 2.53M | 60 s | **17,433**, 330 |
+| | `checkout` with 30% random IDs | 2M | 15 s | **6,226**, 424 |
+| | `single-hot --run-dry`, with 20% refusals | 2M | 15 s | 324, 283 |
+| | `payroll` | One burst | | 216, 220, 213 |
+
+[Release 0.3.0](#release-030) has the runs with overload, faults and many callers.

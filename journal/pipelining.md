@@ -70,3 +70,12 @@ real machines, nor against preparation.
 
 The mean gain under `contended` overload is 8%, which is within the spread between seeds. Below capacity a block ends before the next cut,
 and nothing changes.
+
+## The design in 0.5.0
+
+A shard sends the first demands of block N+1 while block N is still in its rounds. They depend
+on N only through the IDs that N admitted, so they are the same whenever a replica computes them. An owner buffers them, with their
+account operations, until N is finished. A repeat of an unfinished ID adds no demand, and gets its result with its own block.
+
+Only the last pass defers payments. If N ran it, N+1 has one more message from each shard, with the demands of its deferred payments.
+It travels in N's last frame. Effects and checkpoints record whether it is due, for a replica that does not execute N.

@@ -31,3 +31,8 @@ and the thread took 5 to 10% of a saturated core. It now populates 1.5 GiB more 
 ## Left alone
 
 Queues have their own limits in bytes, which are not derived from this budget. A one-core node's RSS reached 3.0 GiB in an overload.
+
+## Defaults in 0.5.0
+
+Unless it listens on loopback, a node touches 1.5 GiB of heap in the background, and keeps up to 512 MiB per core ahead of its use.
+It populates at most half of the machine's memory, or of its control group's limit.

@@ -48,5 +48,17 @@ Each block has its time, so the start needs only a lower bound, from a binary se
 
 ## Results
 
-[The manual](../docs/statements.md#speed) has the figures. The target for a ClickHouse page was a fifth of the CPU time, and 16 callers reach a third:
+The figures are [below](#measurements). The target for a ClickHouse page was a fifth of the CPU time, and 16 callers reach a third:
 35 to 36 ms before, and 12 to 13 ms after. One caller gains little, 39 against 36 ms, so the check costs far more than the 5 ms of an earlier imitation. A cheaper check is the next step.
+
+## Measurements
+
+[measure-read-side.py](../scripts/measure-read-side.py) gave these figures for 2M operations on 200,000 accounts, with three nodes and 12 shards. The 32-core machine had a load average of up to 100.
+
+| Measurement | Result | Runs |
+| --- | --- | --- |
+| Four [feed partitions](../docs/api.md#partitions): server CPU time and bytes per operation | 1.5 to 1.9 µs, 228 bytes | 3 |
+| The same with gzip | 2.3 to 2.4 µs, 51 bytes | 3 |
+| Indexing into SQLite: one indexer; four | 8.9 s; 2.8 s | 1 |
+| CPU time of ClickHouse 18.16 and the indexer per page: 16 callers; one caller | 12 to 13 ms; 36 ms | 3; 1 |
+| A SQLite page beside 20,000 payments/s, p50 / p99 | 2.4 / 188 ms | 1 |

@@ -23,3 +23,8 @@ and the rest depends on whether the core is as fast as during the calibration.
 | Four fifths | 60, 70, 80, 59, 117, 91 | 51 s; 91% |
 
 Four fifths gave that test nothing, so the budget is unchanged.
+
+## No rate at all
+
+The doubling rate and the halved budget are deleted. A transfer is open until a block is three quarters of a period old, and then keeps four times the log's rate.
+The links' windows and the threads' priorities divide the rest, and [the window](one-controller.md) admits what the blocks then finish. The copy's speed was not measured again.

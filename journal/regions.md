@@ -13,6 +13,28 @@ a caller chose its row at random, and `status` counted only machines. No command
 | Refuse two regions | Rejected. The operator would omit the names, and lose the `status` line that says that no region may fail. |
 | Refuse a profile whose region has no rows | Rejected. Renaming or removing a region would then stop its callers at their next start. |
 
+## Measured round trips
+
+A node flushed 12 ms before the *arrival* of a cut, plus its certification time, which counted as at most 40 ms. With the nearest region lost, a cut arrives up to 52 ms after the leader has made it,
+and a report takes 17 ms. So batches missed their cut. A node now takes the phase from the leader's timer, which each push announces, and adds the round trip to the leader's row.
+In the load model, p99 without one region fell from about 505 to 384 ms. A client likewise uses each node's round trip for its slots, instead of the nearest node's.
+
+| Source of the round trip, compared by reasoning | Result |
+| --- | --- |
+| A setting | It can be wrong, and one value does not fit three pairs of regions. |
+| Acknowledgements of entries | They include an fsync and the queue, and an idle node has none. |
+| Probes of their own | More frames, also at the leader of 1,000 nodes. |
+| **A timestamp per second in frames that are sent anyway** | Chosen. The minimum of six, over a row's nodes that are not substituted, shows distance and not load. |
+
+The first version kept 32 samples. It then ignored a new delay for 32 s, and the leader substituted nodes as if the rows were near.
+
+## A clean stop
+
+A stopping leader just left its group, so its successor waited for the election timeout. It now tells a voter of another row to campaign, because its own row may be stopping too.
+In the sequencer's simulation, the gap between cuts stays below 260 ms at every phase. A stopping node also tells its clients to prefer others, and answers what it has accepted, for at most 1 s.
+
+It still leaves the group at once. Leaving after the drain was rejected by reasoning: a draining node would accept the handover of its row's other voter, and then exit with it.
+
 ## The fault table
 
 `tests/system/benchmark_faults.py` has the bounds of [Testing](../docs/testing.md#faults-across-regions). They were fixed before any change of flow control.
@@ -22,7 +44,7 @@ and `delay_router` forwards their packets. It also drops them, which makes a cra
 
 A window's p99 cannot be computed from each second's. So `bench` counts each second's outcomes above 500 ms, which decides the bound exactly.
 
-The first runs were at `9d2eb123`, with `contended` at a fixed 100,000/s on 500,000 accounts, one run each on a busy machine. The other scenarios have not run yet.
+The first runs were at `9d2eb123`, with `contended` at a fixed 100,000/s on 500,000 accounts, one run each on a busy machine.
 
 | Scenario | Committed, % | Gap, ms | p99, ms | Maximum, ms | Late windows |
 | --- | --- | --- | --- | --- | --- |
@@ -30,3 +52,21 @@ The first runs were at `9d2eb123`, with `contended` at a fixed 100,000/s on 500,
 | Region 0; 1; 2 | 95.8; 96.0; 96.0 | 740; 733; 717 | 522; 481; 453 | 1,221; 1,188; 1,028 | 6; 1; 1 |
 | Rolling restart | 95.9 | 836 | 512 | 1,237 | 1 |
 | Emptied node | 96.0 | 249 | 395 | 799 | 0 |
+
+Later runs had `contended` at 385,000/s, which was 60% of the capacity of `14d9c165`, on 1M accounts. Each is one run, on reserved cores of a machine whose other cores were saturated.
+
+| Commit | Scenario | Committed, % | Gap, ms | p99, ms | Maximum, ms | Late windows |
+| --- | --- | --- | --- | --- | --- | --- |
+| `14d9c165` | No fault | 96.3 | 239 | 346 | 635 | 0 |
+| | Two nodes | 54.4 | 27,210 | 74,449 | 78,119 | 11 |
+| `dad28459` | No fault | 96.2 | 225 | 344 | 594 | 0 |
+| | Region 1 | 96.1 | 297 | 457 | 864 | 2, both before its return |
+| | Two nodes | 95.8 | 348 | 1,966 | 3,572 | 4 |
+| `dab0ee60` | No fault | 95.6 | 546 | 3,310 | 5,046 | 3 |
+| | Rolling restart | 93.2 | 1,496 | 23,462 | 28,180 | 10 |
+| `cdfd31d3` | No fault | 96.2 | 223 | 344 | 602 | 0 |
+| | Rolling restart | 96.1 | 401 | 424 | 1,040 | 0 |
+
+The runs of `dab0ee60` had the old admission controllers, and a load average of about 140. Their failure without a fault was not traced.
+
+At `cdfd31d3`, five rows without a fault carried `national` at 60,000/s with early cuts, at a p99 of 214 ms. The slow node and both faults of five rows have no completed run.

@@ -141,3 +141,77 @@ Of the unit tests and the recipes' tests, it read only the hunks that remove an 
 | `test_openapi.py` | Accepts 400 for the documented rules of `partition`. | As strict for all earlier parameters. |
 | Roles, recipes, cursors, one error message, two renamed tests | New types, arguments and names. | Same assertions. |
 | Another namespace's ID as a caller's own | Expects 403 instead of a second mapping. | Follows from a stricter rule. |
+
+## One encoding of rounds for all rules
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `random_blocks_of_released_rules_have_the_released_messages_and_effects` | Became `..._have_the_released_effects`. Its hashes come from `14d9c165`, which passed the old test. | As strict for outcomes, effects and digests. Round messages are never stored, and nodes of two releases never exchange them. |
+| `formats_are_stable`, and the `block` fixtures | New bytes for messages. The hashes and samples of effects and checkpoints are unchanged. | As strict |
+| `first_uses_are_exact_also_if_all_keys_collide_in_the_first_round` | Deleted with its function. | Mechanism deleted. Every property test uses the combiner's probing. |
+| `concurrent_sweeps_move_the_whole_balance_once_in_two_passes` | Expects one pass, with the same amounts. | Stricter |
+
+## Distant rows and slow links
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `voters_recover_with_a_round_trip_of_1100_ms`, formerly an expected failure | Requires 32 of 50 cuts instead of 45. | Weaker in an assertion that it had never reached. A block reaches the watermark after 2.2 s, so the cut window permits 36. Up to 800 ms, 45 still apply. |
+| `page_is_neither_resent_nor_expired_during_a_slow_transfer` | Expects 1 and 2 queries instead of 3 and 4. | Stricter. It had required the copies of links-3. |
+| `short_pause_of_the_leader_delays_cuts_by_little_more_than_the_pause` | Both phases have the bound of 450 ms. | Restored |
+| The simulator's count of exchange frames | Names the exchange's messages instead of excluding the others. | The same messages count. Timestamps are new. |
+
+## Review of the changes after `14d9c165`
+
+A model that wrote none of these changes read them. The verdicts are model-labelled.
+
+| Tests | Verdict |
+| --- | --- |
+| `random_blocks_of_released_rules_have_the_released_effects` | As strict for what is stored. The new hashes pass against the earlier executor. |
+| `formats_are_stable`, the `block` fixtures, and the test of one sweep pass | As strict, and stricter |
+| The wording of the error for an unknown row; the simulator's budget of data loss, as a quorum | Equal while the rows do not change |
+| The check of a move counts a majority of the voting rows | Equal outside a joint configuration. Inside one, the target rows are checked when it ends. |
+| rounds-2 passes, and moved to `regions.rs` | Same faults and bound |
+| `voters_recover_with_a_round_trip_of_1100_ms`, the slow page, the leader's short pause, and the count of frames | As their section states. The 32 cuts follow from the cut window, and no earlier passing case has a lower bound. |
+| The scenarios of `regions.rs` | **Weaker** than in `dad28459`, which added them. The p99 is of 5 s instead of 1 s, a fault's exemption is 5 s instead of 4 s, and an outage lasts 15 s instead of 20 s. They remain stricter than the fault table's windows of 10 s. |
+| `stalling_nodes_in_four_of_five_rows_cause_no_backlog` | Another workload: half of the stalls, and a slowdown of 2 to 3.75. The bounds are unchanged. |
+| `latency_recovers_within_three_seconds_of_an_outage` | Its seed passes after changes of timing, which shows no fix of [sweep-6](bug-sweep-6-latency-recovers-late.md). |
+| The client's fake cluster grants credit once per block | It follows the new protocol. No assertion changed. |
+| Seventeen more files of scenarios run with early cuts too | Stricter. Each scenario keeps its run without them. [Those left out](early-cuts.md#scenarios-under-both-settings) include a replica that stays at a foreign snapshot's block, which is not traced. |
+| The two scenarios that became expected failures with the one window | **Weaker.** Both passed at `14d9c165`, so they are regressions. Their bounds are unchanged. |
+| `snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow` | The minimum rate is as strict, under slower blocks. The throttling is **weaker**: it is required for 4 s instead of 5 s, and no longer with rounds of 55 ms. |
+| The test of the credits' division expects 11 announcements instead of 12 | As strict. It now names the connections, and the credits are the same. |
+| The latency of five rows | **Weaker** in the first 5 s after the return, as its section states. Only the case with early cuts has the expected failure. All other windows keep their bounds. |
+| The archive outage with early cuts, and the expected failure of snapshots-1 | Stricter. The wrong snapshot's test only moved its steps into a function. |
+| The three tests with `intermittent_bug` | The tests of known-16 and leads-5 are at least as strict, but neither detects a fix. `test_saturated_links_of_12_nodes` is **weaker**: a tolerated gap of 2 to 4 s also skips the memory check and the check that the links were saturated. |
+| The unit tests of the gateway's pacer and its lock | Mechanism deleted. The system tests of bulk batches remain. |
+
+The reviewer itself changed two tests. The feed's test of a crash now reads with the role `read`, and leaves a node after 5 s. The check of moves counts a diverged node's blocks ([sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md)).
+
+## Changing rows
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `validates_commands_and_accepts_repetitions` | Expects the rows that exist in the error for an unknown row, because their numbers can have gaps. | As strict |
+| `latency_of_five_rows_holds_through_a_region_a_later_crash_and_their_return` | The first 5 s after the return have the bound of 2 s. | Weaker. The bound of 500 ms is an expected failure of [rows-1](bug-rows-1-return-of-demoted-rows.md), with early cuts. |
+| The simulator's check of ended moves | Requires a majority of the voting rows. | Equal outside a joint configuration, whose target rows have a check of their own. |
+
+### One window per node
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| The unit tests of the leader's budget, the bounded share and the congestion control | Replaced by `ingest/window/tests.rs`: overload from any rate, latency, group commits, a change of the capacity, and stalls. | Mechanisms deleted. Recurring latency spikes have no unit test now. |
+| `snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow`, and the throttle's unit tests | Rounds take 250 ms instead of 55 ms, so that a block is always slow. The snapshot must not be installed after 4 s instead of 5 s. | The deadline of 10 s is unchanged. The halved rate is deleted, and the minimum is 5 MiB/s instead of 4. |
+| Unit tests of the credits and the flush period | They start periods through the window. The shorter period during slow blocks is deleted. | Same properties otherwise. |
+| The client's fake cluster | It grants once per block, less what it has admitted, as a node does. | No assertion changed. |
+
+`capacity_equals_that_of_default_blocks_at_twice_the_load` and `congestion_of_rounds_ends_after_a_burst_in_every_seed` became expected failures, with unchanged bounds: window-1 and ties-1.
+
+## Bugs that show in some runs
+
+A strict expected failure fails the run when its bug does not show. Three tests now show theirs only sometimes, so `intermittent_bug` tolerates a pass, and one described detection. Their bounds and loads are unchanged.
+
+| Test | Tolerated | Still fails | Verdict |
+| --- | --- | --- | --- |
+| `test_failure_during_a_recovery_does_not_halt_commits` | The halt of known-16, which a faster catch-up can avoid | Commits that do not resume; this check is new | Stricter for the product. It no longer notices a fix. |
+| `test_http_payments_keep_up_with_commands_while_the_ledger_is_slow` | Fewer HTTP commits than commands, but at least 4 | Fewer than 4 | The same |
+| `test_saturated_links_of_12_nodes` | A gap from 2 to 4 s, which also skips the check of memory | Everything else | **Weaker.** It records the regression [window-2](bug-window-2-saturated-links-pause-commits.md). |

@@ -77,3 +77,28 @@ committed 9.3M/s and 10.7M/s. `init` cannot see the cores, so all rows now get t
 3.46 and 3.31M/s committed, against 2.84 and 3.41M/s.
 
 On 48 x 8 with slow VMs, in single saturated runs, two siblings committed 43.8M/s of `peak` and 14.9M/s of `contended`. Four committed 36.4M/s and 16.1M/s.
+
+## Voters
+
+New voters are nodes without replicas if there are any, and otherwise share no shard with another voter where possible.
+
+## What init chooses
+
+`init` gives each node about two siblings in every other row, if rows have 4, 6, or at least 8 nodes. That is
+[faster](replica-placement.md#two-siblings) than one on machines with several cores, but two failed nodes of different rows are twice as likely to share a shard, which halts the ledger.
+
+With at least 48 nodes in every row, `init` makes the first nodes of each row `sequencer_only`: two per row, with three rows.
+It does not if the topology sets `shard_count` or `sequencer_only`.
+
+## What node wait counts
+
+`node wait` and `status` get the remaining moves from the sequencer's leader, and treat a node that
+is down alike:
+
+| The node that is down | `status` | `node wait` |
+| --- | --- | --- |
+| Has its share of the replicas, as during a reboot | Counts no move for it. | Does not wait for it. |
+| Lacks its share: it is new, or [re-replication](../docs/operations.md#re-replication) has begun | Counts the moves that happen if it stays down, and prints `Unbalanced until node 4 is started, has free disk space, or is removed`. | Names it on stderr, follows those moves, and then waits up to `--timeout` for it. Exits with 1 if it is still down. |
+
+`node wait` also exits with 1 once the cluster has been `unavailable`, or its leader silent, for `--timeout`. `node remove`
+prints the same reasons, but keeps waiting.

@@ -30,7 +30,7 @@ and reviewed the later changes to existing tests. Results are of single runs. Ea
 | The greedy caller's test repeated | One run must pass. The caller had dropped the outcomes that arrived after the step, and now awaits them. |
 | The rolled-back disk on a saturated machine | Unchanged. On one core beside 4 and 8 busy loops, it passed in 160 and 300 s. **Beside 16 and 32 it fails**, because the sequencer loses its quorum every few seconds, and `bench` times out before its load. |
 | Four limits in the README, and a withdrawn promise | They are known-4, known-14 to known-16, known-18 and known-19, each with its own file. |
-| Understated runs | [Archive](../docs/archive.md#measured-performance) now has the p99 of 137 s, the unknown outcomes, and the node that was not seen ready. The halt of 27 s is in known-18. |
+| Understated runs | [Archive](archive.md#summary-of-the-long-runs) now has the p99 of 137 s, the unknown outcomes, and the node that was not seen ready. The halt of 27 s is in known-18. |
 
 ## Changed after `be566a7`
 

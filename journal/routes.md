@@ -81,3 +81,27 @@ Let replicas A and C disagree on a block that B copied from A. If B's digest doe
 serving, and the fork lasts. Counting it stops C, which ends the fork, but is the wrong node half of the time
 ([more](executing-replicas.md#digests)). Only halting the shard is safer, and that needs a tool that executes the disputed block again.
 So copied digests counted, until [followers](followers.md) replaced this and the rules for slow nodes.
+
+## The design in 0.5.0
+
+- **Substitution.** The leader judges each node by one *delay*: its processing time, or its lag behind the watermark. It substitutes a node that is silent,
+  cannot write, or stays much slower than its siblings and the median node. The node returns once it has kept up for a backoff, or at once if a majority needs it.
+- **Intact rows** have no substituted node. Two of them supply the missing shards to the other rows, which then trail by a constant delay.
+  With fewer, each round takes a hop between rows, so the leader keeps two unless a node costs more than those hops ([why](rounds-between-rows.md)).
+- **Followers.** A substituted node neither executes nor receives rounds. A sibling pushes each block's effects, which the follower applies once the
+  watermark has passed the block. If the watermark stalls, the follower executes on its own timeout.
+  A replica that is behind does the same, and fetches the blocks that no push supplied ([why](followers.md)).
+  A copy is never a second execution: a follower that a majority needs catches up and executes, and commits wait for it.
+  A replica's *duty*, to execute, follow or catch up, is chosen in `node/src/replica/duty.rs`.
+- **Round digests.** A shard's messages of a round leave their row, from a substitute or for a subscription, only once a sibling has the same digest of them.
+  So a faulty node makes at most one row diverge. That also holds for a verified block, whose digest does not cover its messages.
+- **Relays.** A round goes directly to each node of the row, unless the frames that relays save cost more than sending its bytes twice. The source then
+  sends the bundles for each of sqrt(n) groups to one member, which forwards them with those of its other sources ([measurements](exchange-relay.md)).
+
+A local timeout covers the faults that the routes do not show yet: a receiver subscribes to a late source's replica in another row, until the
+source is on time again. The timeout grows with the row's size and the node's compute time, so a saturated cluster does not bypass everyone.
+
+The sequencer's leader hands its role to another voter if its commits stay slow.
+
+Nodes measure the round trip to each row. It moves their flush deadline, and extends the timeouts between rows ([why](regions.md#measured-round-trips)).
+Elections and recoveries measure their own. A restarted cluster needs a round trip below 2 s between voters; simulation covers up to 1.1 s.

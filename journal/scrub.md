@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The independent check](independent-check.md) found damage that had stayed on a `healthy` node until a
+[The independent check](independent-check-rounds.md) found damage that had stayed on a `healthy` node until a
 second row was emptied. Opening a shard verifies only each file's directory, and time-ordered IDs never
 read old segments. Without a scrub, the time in which a second replica can fail has no bound.
 
@@ -66,3 +66,24 @@ A pass that a restart had resumed was followed by the hour's pause, although it 
 
 **Cost.** One node with four shards wrote 376 MiB at 300,000 payments/s in 50 s, and restarted. It then read the archive at 8 to 12 MB/s, and its disk at 4 to 8 MB/s.
 All background threads took 0.31 s of CPU for 444 MB on disk. That is one run, in the `dev` profile, on a busy machine. A large archive is now read weekly, which an object store may charge for.
+
+## The scrub in 0.5.0
+
+Each node verifies its history segments, index runs, checkpoints and catalogs in the background, with direct
+I/O at 2 to 128 MiB/s. Within that range, a pass reads history at least as fast as it was written on average, and ends within a quarter of
+`max_verification_age`. By default it starts at most once an hour. A restart
+resumes the pass, and then runs another. The scrub waits while the next replica is recovering or behind.
+It does not read the logs, which checkpoints supersede within about 20 minutes.
+
+A file is corrupt if it fails a checksum, is missing or truncated, or gives a read error of the device or file system
+(`EIO`, `ENODATA`, `EILSEQ`, `EBADMSG` or `EUCLEAN`). A query that needs a
+corrupt section is rejected as `unavailable`, and other queries succeed. The repair is the same whether
+a read or the scrub finds the file. `status` shows the node as `corrupt` until the repair ends.
+
+| Corrupt file | What the node does |
+| --- | --- |
+| Segment | Copies the corrupt blocks from any sibling that has them, and continues to serve. |
+| Index run | Rebuilds it from the segments, and continues to serve. |
+| Checkpoint | Writes a new one from memory, and continues to serve. |
+| A segment or checkpoint that cannot be opened at the start | Copies it from siblings. The node is `recovering` meanwhile, and still supplies its intact blocks to them. |
+| A log whose end is unreadable at the start | Exits. Replace the disk. |

@@ -128,3 +128,13 @@ step. The leader's bursts then cost 7 of 20 cuts.
 
 The price at 999 nodes: default reads through all nodes at once wait about a second, and a group that
 loses both relays is found by the leader's report timeout of 750 ms instead of after 300 ms.
+
+## A paused leader's backlog
+
+A leader of 999 nodes that pauses for 200 ms while it commits a cut left a gap of 466 ms, of which about 50 were the relays' queued reports. Relays now hold reports once a push is half an interval overdue:
+the first until just before the following cut, and the second for one more keepalive. The gap is then 444 ms. Holding only the second gave 455 ms. Holding both until the next push was rejected, because the first cut after the pause would be empty.
+
+## Block time
+
+Every Raft message carries its sender's wall clock. The leader dates a cut by its own clock if that is within 1 s of the
+voters' median, and otherwise by the median. A silent voter counts as the last block's time plus the time since. Block time never decreases.

@@ -66,3 +66,15 @@ That argument fails for scoped credentials, so [the node now reads the remainder
 
 At first every restored transfer counted as old, because a restored ledger starts with the newest rules. Its refunds then took two more round trips forever.
 Restore points now carry the block at which the old settlements end.
+
+## The design in 0.5.0
+
+A settlement's [ID](../docs/formats.md#settlements) routes it to its parent's shard, for every shard count. So a remainder is a local bound, and needs no message.
+
+- The record of a commit has its parent's *state* just before it: the remainders, the payers, and the number of earlier commits. The record with the highest number gives the current state.
+- History indexes a settlement by its family, so one lookup returns all settlements of a payment, from the archive if necessary.
+- The ID check adds the parent's state through C to the settlement. It skips that search for an open hold, whose state every replica has in memory.
+- When it stages the block, every replica searches the blocks after C for the parent and its family. The executor therefore gets exact states.
+- The sampled search also reports an earlier commit that a settlement's state does not count.
+- Releases 0.3.0 and 0.4.0 stored settlements as transfers in other shards. For a transfer that may have some, the client checks their keys, and the writer's node reads their
+  remainders with a client of its own ([why](bug-wallet-4-caller-states-legacy-remainder.md)). The first new commit records them.

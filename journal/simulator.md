@@ -295,3 +295,59 @@ No seed is known to fail by these, but each can exceed a limit.
 | Just before `ee3f4a8` | Outages with short blocks, after delays of up to 5 s | 617 | 0 | 3 |
 | **`4ebdc3d`** | **Plain, from 0** | **200,000** | **0** | 0 |
 | **`4ebdc3d`** | **`--archive-loss`, from 0** | **100,000** | **0** | 2 of 88,889 |
+
+## Runs in 0.5.0
+
+1. Start 1 to 16 nodes in 1, 3 or 5 rows, with 1 to 120 shards and blocks of 5 ms to 10 s. Most runs
+   have up to 12 shards and 200 ms blocks; above 2 s, the run and its timeouts stretch with the interval. Size limits are tiny, so checkpoints,
+   log recycling, history flushes and snapshot transfers happen constantly. Half of the seeds have early cuts, and half of those change the setting under faults.
+2. Run payments, reads and lookups on contended accounts for 3 to 12 s, under faults. Some runs add
+   chains of payments that are deferred. Even seeds add daily and monthly caps, whose periods end during the run.
+3. Heal the faults, finish adding and removing nodes, and require that every node serves.
+4. In 30% of the runs with blocks of up to 200 ms, take out a node, a row, or a node in every row, or block some of their links,
+   while payments continue. Every call
+   must end within 2 s plus four blocks of deferral, and latency must be back under 500 ms after 3 s.
+5. Require an outcome for every payment, read the whole state and history of every replica, compare
+   them, and pass everything that clients saw to the history checker.
+
+### Wallet runs
+
+With `--wallet`, a seed is a different run, on the same clusters and under the same faults.
+
+1. Add holds, captures, voids, refunds and daily counts to the workload. Settlements compete for recent parents and share keys, most holds
+   expire within seconds, and accounts pass midnight. Some runs allow only a few open holds per shard. A tenth start under earlier rules, and upgrade under this load.
+2. In 40% of the runs, continue without faults, mostly idle. Every hold must be released within 5 s of its expiry, or three blocks if that is longer.
+3. Verify as above, and also read every payment's remainders and settlements.
+4. In half of the runs, restore a random earlier block into a new cluster with another topology and shard count, up to three days later. Repeat from
+   step 1, with at most two restores. The checker follows the ledger through all of them.
+
+A restore runs the product's replay and founding, from checkpoints that the old nodes wrote at different blocks. The backup's objects, tails and seal are not part of it.
+
+| Area | Faults |
+| --- | --- |
+| Network | Loss, duplication, delays of up to 5 s, one-way and partial partitions, broken client connections |
+| Process | Pause, slow event loop, slow job lanes, kill that keeps the page cache, an old process that runs on beside its replacement |
+| Power | Loss on one machine or on all, also in the middle of a job or of a recovery; unsynced writes are dropped or torn |
+| Disk | Emptied, rolled back, corrupted, full, failing |
+| Wrong data | In one row, beside all other faults: a node executes wrong amounts or references with equal IDs, or gets the shard files of a separately run copy of the cluster. Only nodes of that row may exit, and they get empty disks |
+| Archive | In a third of the runs, most with local deletion: stopped, slow, failing requests, writes that fail but take effect, corrupt and missing objects. No node may delete an unrecorded block, and the archive must end up equal to the replicas' history |
+| Archive loss | In those runs, or in all with `--archive-loss`: up to four consecutive objects are corrupted or removed for good. No node may drop a block that the archive lacks, and nodes must repair all that a replica has. The other objects are put back only after every node serves, for the final checks |
+| Clock | Jumps of up to 8 hours either way |
+| Membership | Adding, removing and destroying nodes; voter replacement and re-replication |
+| Rows | With `--rows`: adding, removing and silencing rows, with faults aimed at each change. When the voting rows change, their disks must have the earlier blocks |
+
+## The load model's costs
+
+| Work | CPU time on the median node |
+| --- | --- |
+| A frame, at each end | 137 us, plus 4.5 ns per byte |
+| A synced write | 400 us, plus 3 ns per byte |
+| Execution | 140 ns per leg, 22 ns per byte of demands, and 75 ns per byte of later rounds |
+
+The event loop and the lanes share the core by their niceness. The slowest of 16 nodes needs 2.3 times as long as the median,
+and the slowest of 192 needs 4.8 times. Speeds are constant. Reads, the clients' CPU, disk waits and the size of the
+account table cost nothing.
+
+With `--payment-scale N` (default 10), one simulated payment represents N, and the node's size limits shrink to match.
+Headers then count N times: at 4M/s, scales of 1, 10 and 50 give a utilization of 57%, 61% and 74%. The client's batch size,
+its minimum and initial credits, and the snapshot rate are not scaled, so test fairness at a scale of 1.

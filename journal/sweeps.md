@@ -34,13 +34,32 @@ ends only when an unused allowance shows that nothing is left. It is never defer
 | Block, on 16 shards unless stated | Passes |
 | --- | --- |
 | 200 accounts into one | 1 |
-| 5,000 sweeps of one account | 2, with at most 32 demands at its owner |
+| 5,000 sweeps of one account | 1, with at most 16 demands at its owner |
 | Random pairs of 10 to 1,000 sources and as many nearly full destinations, on 60 shards; the worst of 12 blocks | 15 |
 
 The limit is 32 passes. After it a sweep commits with what it has, which the checker would report as `short_sweep`. Only a chain of sweeps whose IDs follow the shards' priority has reached it.
+
+## Ending after one pass
+
+On twenty machines, a round took 10 to 25 ms, and `national` had 8 to 10 of them. Nearly every block has two sweeps of one merchant in different shards. The second got a grant
+of 0, and took another pass only to learn that the first had used its own.
+
+| Option | Rounds per block in `execution_benchmark --workload national` |
+| --- | --- |
+| Before | 9.27 |
+| Owners state whether a source has funds, and a pass without any omits its demand round ("Encode a checkpoint in pages, ...") | 8.27 |
+| **A grant states what all other shards got. A shard asks for a pass only if that leaves it funds, or if it left part of a shared grant.** | 7.27 |
+
+No outcome changes, so the reference model still takes every pass.
 
 ## What failed
 
 The reference model first ordered a sweep's shards as the block's rules order its payments, which differs under rules 1. The comparison found that.
 
 `bench --workload checkout` still reads and pays. With sweeps its blocks would have more rounds, so its figures would not be comparable with earlier ones.
+
+## The design in 0.5.0
+
+Sweeps have passes of their own, after the payments' last releases, so no payment's outcome depends on a sweep of its block.
+A shard sends one demand per account and side, first with the payments' first grants. Allowances only shrink in these passes, and a
+sweep accumulates what both of its grants allow. It is never deferred. One pass suffices unless a destination limits or refuses a sweep, or a shard leaves part of a shared grant.

@@ -65,3 +65,19 @@ In the last run, `check` first reported 15,733 violations. The outage lasted ove
 
 **Fuzzing.** Ten targets ran for three minutes each, with 8,893 inputs (`sequencer_message`) to 8.2M (`batch`), and found no fault in the product.
 The one panic came from the harness, which used a connection with two roles.
+
+## Fixtures in 0.5.0
+
+Of a shard's history it checks the checkpoint, the last segment and the last index run before it
+writes anything. A newer file among the earlier ones stops it when it opens that shard, and is kept.
+A checksum covers each version field, and stored operations never count as one, so neither corruption nor a torn write is taken for a newer format.
+
+| Directory | Content | Test |
+| --- | --- | --- |
+| `wire-v5` | Every variant of every client, peer and sequencer message; a batch; the rounds, effects and digests of a block; a snapshot transfer | Each sample is the encoding of its expected value, and decodes to it. A message variant without a sample fails the test. |
+| `disk-v1`, `disk-v2` | One node's files after a crash, with every kind of operation and stored refusal both in history and in the log, deferred payments in checkpoints, and a block that is cut but has no logged effects | A node process starts on a copy. Every account and outcome must match, and resubmitting each operation must change nothing. The test generates the directory of an unreleased format. |
+| `killed-cluster-RELEASE.tar.xz` | Three nodes of each release after SIGKILL under `contended` load, their clients' histories and, from 0.2.0, their archive. The last block was answered but has no logged effects. It defers payments, and has one that passes through an empty account. [Its script](../scripts/write-killed-cluster-fixture) takes the release's binary. | Three node processes start on a copy, on ports 9740 to 9753. Lookups and resends must return every recorded outcome, deferred payments must get one, new payments must commit, and `check`, `audit` and `backup verify` must pass. |
+| `diverged-cluster-0.4.0.tar.xz` | Three stopped nodes: one with a foreign log, one correct and one empty, from [this script](../scripts/write-diverged-fixture). | On ports 9770 to 9776, no payment may get an outcome until the foreign log is deleted. |
+| `release-RELEASE.tar.xz` | From 0.2.0: a node's data, its archive, a backup of that stopped node, an export with its cursor, a SQLite index and, from 0.3.0, a refund. [Their script](../scripts/write-release-fixture) takes the release's binary. | Both backups must restore. A node on ports 9760 to 9762 must extend the archive, resume the export, give the release's statement, and count the refund once. |
+| `credentials-0.4.0.tar.xz` | A node with a token and a certificate of each role, from [this script](../scripts/write-credentials-fixture). | On ports 9780 to 9782, each keeps its rights, and a repeated payment its outcome. |
+| `replay-0.4.0.tar.xz` | A restored ledger on a voter and another node, before and after `backup replay`. [Its script](../scripts/write-replay-fixture) takes the binary of 0.4.0. | The locked ledger is refused, and no file of either node changes. The other one opens with every payment. |

@@ -121,3 +121,26 @@ machine, which is inside the promise, to catch a case that is outside it.
 
 Only the position travels, not the log. If the restarted disk is behind it, the recovery waits as before.
 The recipient is [the first voter that answers a probe](bug-voters-2-handover-goes-to-stale-leader.md).
+
+## The design in 0.5.0
+
+- **Sequencer voters** are suspect after every restart too, and rejoin under a new Raft ID. A node without
+  a leader learns the revoked certificates from a majority of their logs before it accepts a loss declaration.
+  A voter that stops cleanly hands its log position to the first other voter that answers it, which can vouch for it in one recovery.
+  A voter whose log is full, or has hung for 10 s, answers no Raft request. The first voter that has the answers of the others coordinates a recovery.
+  Each recovery starts a *generation*, and the state lists the generations that it descends from. Neither a recovery nor a node
+  accepts a log that omits what a node has followed ([why](bug-operator-8-one-wrong-directory-halts-ledger-permanently.md)).
+
+## A further restart
+
+[one intact row](../docs/backup.md#back-up-stopped-nodes) can still supply. Recovery also refuses a sequencer
+log that ends before a block that any reachable node has stored. For that, it waits up to 5 s for a node that does not vote.
+
+With one of three voters down, or two of five, a further voter's restart has these results. A voter with a full or hung disk, or without a link to the leader, counts as down.
+
+| The restart | The ledger |
+| --- | --- |
+| SIGTERM, while the remaining voters run and are connected to it | Resumes by itself when the node is back. |
+| SIGKILL, a crash or a power loss | Waits for the absent voters, or for `declare-lost`. |
+| SIGTERM, but another voter also restarts first, or the node returns with an old or empty disk | Waits likewise. |
+| SIGTERM, but the recovery is interrupted, such as by a second stop | Waits likewise. |

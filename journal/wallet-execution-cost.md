@@ -61,6 +61,8 @@ In one profile of the cluster after the first two rows of changes, the two lanes
 
 ## What is left
 
+[A later round](executor-passes.md) weighed these options.
+
 We expected cache misses to remain the bound. After the first step, time follows instructions, at about 0.14 ns each on a shared core.
 A write takes about 5,500, and no function over 400. It has 2.7 demands, and each costs about 500 between its encoding and its reservation.
 

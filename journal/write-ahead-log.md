@@ -69,3 +69,17 @@ probably removes most of the cost of a buffered write. It stays, because it also
 of the page cache of a 4 GiB machine. This comparison was not repeated on the one-core VMs.
 
 Recovery scanned 660 to 980 MB/s from a cold file.
+
+## The design in 0.5.0
+
+- **Log.** One per node, with group commit, holds entries and effects. A segment is recycled only
+  when checkpoints cover each of its records. An entry can be logged before a checkpoint and cut
+  after it, so a checkpoint stores how far it has consumed each stream. An entry that stays uncut,
+  because its writer is down, is logged again so that its segment can be recycled. The newest 1 to 3 GiB, by core count, stay
+  for siblings. A request for a snapshot or for blocks leases the blocks after it for 30 s, and a digest for 2 s, within 4 GiB of log.
+  Each record takes memory in the log's index, so at most 2^20 records stay for siblings, or 2^22 under a lease.
+- **Checkpoints.** Shards take turns, and encode in pages while blocks execute. A checkpoint is written only once the replica has matched a committed
+  digest of its block or a later one, so it is always usable.
+- **History.** Append-only segments per shard serve the duplicate check, lookups and export. A rename commits each append
+  ([why](segment-growth.md)). Random IDs also have an index, whose filters take a bounded share of memory.
+  Flushed blocks that lookups often need stay in memory with an exact index, which replaces the search of their files ([why](retained-blocks.md)).

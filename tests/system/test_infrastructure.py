@@ -24,6 +24,17 @@ from harness.proxies import start_haproxy, start_nginx
 from harness.s3_server import S3Server
 
 PAYMENT = {"from": 7, "to": 8, "amount": 1, "asset": 1}
+# Posts four files on one connection, and prints the commits of each.
+NODE_JS_CLIENT = """
+const [url, token] = process.argv.slice(1);
+const session = require("http2").connect(url);
+const headers = { ":method": "POST", ":path": "/v1/operations", authorization: `Bearer ${token}` };
+Promise.all([0, 1, 2, 3].map(async (batch) => {
+    const stream = require("fs").createReadStream(`${batch}.json`).pipe(session.request(headers));
+    const { results } = await require("stream/consumers").json(stream);
+    console.log(results.filter((result) => result.status === "committed").length);
+})).finally(() => session.close());
+"""
 
 
 def start_ledger():
@@ -70,6 +81,17 @@ def test_one_http_2_connection_carries_thousands_of_concurrent_requests():
     check_promise("status codes: 20000 2xx" in output.stdout, format_result(output))
     balance = cluster.fetch_json("/v1/accounts/8")["balance"]
     check_promise(balance == "1", f"20,000 requests with one ID paid {balance}")
+
+
+def test_http_2_client_of_node_js_exceeds_the_windows_of_both_sides():
+    cluster = start_ledger()
+    for batch in range(4):
+        operations = [
+            {"id": f"{batch}-{index}", "type": "transfer", **PAYMENT} for index in range(20_000)
+        ]
+        Path(f"{batch}.json").write_text(json.dumps({"operations": operations}))
+    output = run_program("node", "--eval", NODE_JS_CLIENT, cluster.get_url(1), cluster.token)
+    check_promise(output.stdout.split() == ["20000"] * 4, format_result(output))
 
 
 def test_nginx_reaches_an_https_gateway():

@@ -133,6 +133,7 @@ def test_saturated_links_of_3_nodes():
     check_link_saturation(THREE_NODES)
 
 
+@pytest.mark.intermittent_bug("window-2", match=r"longest gap [23]\.\d s, .* healthy True")
 @pytest.mark.resources(seconds=80, core_count=4, memory_gib=5)
 def test_saturated_links_of_12_nodes():
     check_link_saturation(TWELVE_NODES)

@@ -373,7 +373,7 @@ def test_http_payments_commit_while_the_ledger_is_slow():
 
 
 @pytest.mark.exclusive
-@pytest.mark.known_bug("leads-5")
+@pytest.mark.intermittent_bug("leads-5", match=r"^[4-9] HTTP commits")
 @pytest.mark.resources(seconds=110)
 def test_http_payments_keep_up_with_commands_while_the_ledger_is_slow():
     statuses, command_count = mint_in_slow_ledger()

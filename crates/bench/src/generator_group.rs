@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 
-use crate::driver::StepResult;
 use crate::mailbox::{POLL_INTERVAL, find_keys, publish_message, read_message, wait_for_message};
 use crate::plan::StepPlan;
 use crate::session::Session;
@@ -113,16 +112,18 @@ impl GeneratorGroup {
         Ok(())
     }
 
-    pub async fn publish_result(
+    /// A follower publishes its `value`, and gets nothing. The leader gets the followers' values.
+    /// `topic` is unique within the run.
+    pub async fn gather_values<T: serde::Serialize + serde::de::DeserializeOwned>(
         &self,
-        step_index: usize,
-        result: &StepResult,
-    ) -> Result<(), BenchError> {
-        self.publish_once(&format!("result/{step_index}/{}", self.generator_index), result).await
-    }
-
-    pub async fn collect_results(&self, step_index: usize) -> Result<Vec<StepResult>, BenchError> {
-        self.collect_messages(&format!("result/{step_index}")).await
+        topic: &str,
+        value: &T,
+    ) -> Result<Vec<T>, BenchError> {
+        if self.generator_index == 0 {
+            return self.collect_messages(topic).await;
+        }
+        self.publish_once(&format!("{topic}/{}", self.generator_index), value).await?;
+        Ok(Vec::new())
     }
 
     async fn collect_messages<T: serde::de::DeserializeOwned>(

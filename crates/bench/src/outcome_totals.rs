@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use mergeledger_types::{
-    AccountId, BlockNumber, Body, Operation, OperationTable, Outcome, PaymentId,
+    AccountId, BlockNumber, Body, DecidedBlock, Operation, OperationTable, Outcome, PaymentId,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -87,13 +87,17 @@ impl BalanceDigest {
 }
 
 impl OutcomeDigest {
+    pub fn add_block(&mut self, block: &DecidedBlock) {
+        block.iter_records().for_each(|it| self.add_outcome(it.id, it.get_outcome(block.block)));
+    }
+
     pub fn add_outcome(&mut self, id: PaymentId, outcome: Outcome) {
         let mut buffer = [0; 64];
         let bytes = postcard::to_slice(&(id, outcome), &mut buffer).expect("the buffer suffices");
         self.merge_from(Self { count: 1, checksum: xxh3_64(bytes) });
     }
 
-    fn merge_from(&mut self, other: Self) {
+    pub fn merge_from(&mut self, other: Self) {
         self.count += other.count;
         self.checksum = self.checksum.wrapping_add(other.checksum);
     }

@@ -14,7 +14,7 @@ use crate::accounts::{ASSET, ASSET_CODE, INDEX_COUNT, MAX_WALLET_COUNT};
 use crate::driver::StepResult;
 use crate::generator_group::GeneratorGroup;
 use crate::ids::get_unix_time;
-use crate::national::{self, FeedConsumer};
+use crate::national::{self, ConsumedFeed, FeedConsumer, ReplayResult};
 use crate::outcome_totals::{OutcomeTotals, ViolationList};
 use crate::plan::{Load, StepPlan};
 use crate::scenario::{PAYROLL_PAYMENT_COUNT, Scenario};
@@ -82,6 +82,8 @@ struct Leader<'a> {
     checksum_seed: u64,
     step_count: usize,
     expected: LedgerDigest,
+    /// The closing scan, if the generators have divided it among them.
+    scanned: Option<LedgerDigest>,
     /// Of all steps so far, without the flows, which are checked per step.
     totals: OutcomeTotals,
 }
@@ -131,6 +133,7 @@ impl Run<'_> {
             checksum_seed,
             step_count: 0,
             expected,
+            scanned: None,
             totals: OutcomeTotals::default(),
         };
         if workload.name != Workload::National {
@@ -163,15 +166,46 @@ impl Run<'_> {
         .await?;
         let (mut steps, mut violations) = (Vec::new(), ViolationList::default());
         while let Some(plan) = group.wait_for_step(steps.len()).await? {
-            let result = match workload.name {
-                Workload::National => self.workers.run_national_step(&plan, &group, || ()).await?,
-                _ => self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?,
+            let result = if workload.name == Workload::National {
+                self.run_national_step(&plan, &group).await?.0
+            } else {
+                let result = self.workers.run_step(&plan, &Arc::new(Scenario::new(&plan))).await?;
+                gather_results(&group, steps.len(), result).await?
             };
-            group.publish_result(steps.len(), &result).await?;
             steps.push(StepReport::new(&plan, &result.measurements));
             violations.merge_from(result.totals.violations);
         }
         Ok((steps, violations))
+    }
+
+    /// The leader's results cover all generators.
+    async fn run_national_step(
+        &self,
+        plan: &StepPlan,
+        group: &GeneratorGroup,
+    ) -> Result<(StepResult, StepReport, ReplayResult), BenchError> {
+        let BenchArguments { generator_index, generator_count, .. } = *self.arguments;
+        let client = &self.control.client;
+        let partition = client
+            .get_partition(generator_index as u16, generator_count.get() as u16)
+            .map_err(|error| BenchError::Usage(format!("--generator-count: {error}")))?;
+        let (profile, timeout) = (self.profile.clone(), client.get_timeout());
+        let connect = async move { Ok(connect_client(&profile, timeout, 0).await?) };
+        let consumer = FeedConsumer::start(connect, plan, partition).await?;
+        let result = self.workers.run_national_step(plan, group, || self.print_start()).await?;
+        let result = gather_results(group, 0, result).await?;
+
+        let consumed @ ConsumedFeed { max_lag: lag, .. } = consumer.finish_reading().await?;
+        let mut report = StepReport::new(plan, &result.measurements);
+        let other_lags = group.gather_values("feed-lag", &lag).await?;
+        report.set_feed_lag(other_lags.into_iter().fold(lag, Duration::max));
+        self.print_progress(format_args!("{report}"));
+        // A follower's replay must not begin before the other generators' last commits.
+        group.wait_for_generators("replay-start").await?;
+        let mut replay = national::verify_partition(client, plan, partition, consumed).await?;
+        let other_replays = group.gather_values("replay", &replay).await?;
+        other_replays.into_iter().for_each(|other| replay.merge_from(other));
+        Ok((result, report, replay))
     }
 
     fn create_report(
@@ -198,6 +232,17 @@ impl Run<'_> {
             steps: if steps.len() > 1 { steps } else { Vec::new() },
         })
     }
+}
+
+/// Ends a step. The leader gets the sum of all generators' results, and a follower its own.
+async fn gather_results(
+    group: &GeneratorGroup,
+    step_index: usize,
+    mut result: StepResult,
+) -> Result<StepResult, BenchError> {
+    let others = group.gather_values(&format!("result/{step_index}"), &result).await?;
+    others.into_iter().for_each(|other| result.merge_from(other));
+    Ok(result)
 }
 
 impl Leader<'_> {
@@ -235,11 +280,11 @@ impl Leader<'_> {
     }
 
     async fn run_national(&mut self, rate: u64) -> Result<StepReport, BenchError> {
-        let Run { profile, control, workers, .. } = self.run;
+        let Run { control, workers, .. } = self.run;
         let mut plan = self.create_plan(Load::OpenLoop { rate }, rate);
         let get_traffic_plan =
             |plan: &_| national::create_traffic_plan(plan, workers.get_client_count());
-        let first_block = control.get_newest_block();
+        plan.opening_block = control.get_newest_block();
         let setup_time = national::create_unlimited_accounts(
             control,
             get_traffic_plan(&plan),
@@ -249,35 +294,21 @@ impl Leader<'_> {
         self.run
             .print_progress(format_args!("creating wallets and holds for about {setup_time:.0?}"));
         plan.start_time = get_unix_time() + setup_time;
-        let (profile, timeout) = ((*profile).clone(), control.client.get_timeout());
-        let connect = async move { Ok(connect_client(&profile, timeout, 0).await?) };
-        let consumer =
-            FeedConsumer::start(connect, first_block + 1, plan.start_time + plan.warmup).await?;
         self.group.publish_step(self.step_count, Some(&plan)).await?;
-        let result =
-            workers.run_national_step(&plan, &self.group, || self.run.print_start()).await?;
-        let mut result = self.collect_results(result).await?;
-
-        let mut report = StepReport::new(&plan, &result.measurements);
-        let (consumer, max_lag) = consumer.finish_reading().await?;
-        report.set_feed_lag(max_lag);
-        self.run.print_progress(format_args!("{report}"));
-        consumer.verify_ledger(self.checksum_seed, &mut self.expected, &mut result.totals).await?;
+        let (result, mut report, mut replay) =
+            self.run.run_national_step(&plan, &self.group).await?;
+        self.step_count += 1;
+        replay.compare_with_replies(result.totals.outcomes);
+        self.expected.merge_from(replay.replayed);
+        self.scanned = Some(replay.scanned);
         self.totals.merge_from(result.totals);
+        self.totals.violations.merge_from(replay.violations);
         let traffic_plan = get_traffic_plan(&plan);
         let share =
             tokio::task::spawn_blocking(move || national::compute_serial_share(traffic_plan));
         report.serial_committed_share =
             Some(share.await.expect("the serial ledger does not panic"));
         Ok(report)
-    }
-
-    /// Ends a step, and adds the followers' results to this generator's `result`.
-    async fn collect_results(&mut self, mut result: StepResult) -> Result<StepResult, BenchError> {
-        let others = self.group.collect_results(self.step_count).await?;
-        others.into_iter().for_each(|other| result.merge_from(other));
-        self.step_count += 1;
-        Ok(result)
     }
 
     fn create_plan(&mut self, load: Load, nominal_rate: u64) -> StepPlan {
@@ -310,7 +341,8 @@ impl Leader<'_> {
         }
         self.group.publish_step(self.step_count, Some(&plan)).await?;
         let result = workers.run_step(&plan, &scenario).await?;
-        let mut result = self.collect_results(result).await?;
+        let mut result = gather_results(&self.group, self.step_count, result).await?;
+        self.step_count += 1;
 
         let windows = fetch_cap_windows(control, &mut result.totals).await?;
         check_hot_accounts(&plan, &scenario, &windows, &mut result.totals);
@@ -338,7 +370,10 @@ impl Leader<'_> {
         let control = &self.run.control;
         self.group.publish_step(self.step_count, None).await?;
         self.run.print_progress(format_args!("verifying"));
-        let actual = scan_ledger(control, self.checksum_seed, ScanPurpose::Closing).await?;
+        let actual = match self.scanned.take() {
+            Some(scanned) => scanned,
+            None => scan_ledger(control, self.checksum_seed, ScanPurpose::Closing).await?,
+        };
         self.expected.balances.merge_from(self.totals.balance_change);
         let mut violations = mem::take(&mut self.expected).compare_with_scan(actual);
         violations.merge_from(self.totals.violations);

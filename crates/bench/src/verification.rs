@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use mergeledger_checker::HistoryEvent;
 use mergeledger_client::Consistency;
 use mergeledger_types::{Account, BlockNumber, Outcome, PaymentId, RefusalReason, StoredOperation};
+use serde::{Deserialize, Serialize};
 
 use crate::BenchError;
 use crate::accounts::{ASSET, get_account_id};
@@ -15,7 +16,7 @@ use crate::scenario::{PAYROLL_ALLOWANCE, PAYROLL_PAYMENT_COUNT, Scenario};
 use crate::session::{Session, retry_request};
 
 /// A summary of the benchmark's accounts at one block.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LedgerDigest {
     pub account_count: u64,
     pub balances: BalanceDigest,
@@ -38,6 +39,12 @@ impl LedgerDigest {
                     .add_violation(format!("a balance is outside its limits: {account:?}"));
             }
         }
+    }
+
+    pub fn merge_from(&mut self, other: Self) {
+        self.account_count += other.account_count;
+        self.balances.merge_from(other.balances);
+        self.violations.merge_from(other.violations);
     }
 
     /// `self` is the opening state plus every change that the generators saw committed.

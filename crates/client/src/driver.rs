@@ -15,7 +15,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::connection::run_connection;
 use crate::core::{CallId, CallerId, ClientCore, ClientOutput, Reply};
-use crate::{ClientError, ClusterConfig, SubmitResult};
+use crate::result_channel::ResultSender;
+use crate::{ClientError, ClusterConfig};
 
 pub struct Driver {
     endpoint: Endpoint,
@@ -46,12 +47,8 @@ struct State {
     is_closed: bool,
 }
 
-/// Results by index, and the cause of the last `Unknown` among them. A channel allocates room
-/// for 32 chunks, so the box halves a call's memory.
-pub type ResultChunk = (Vec<(u32, SubmitResult)>, Option<Box<ClientError>>);
-
 pub enum Waiter {
-    Results { sender: mpsc::UnboundedSender<ResultChunk>, pending_count: usize },
+    Results { sender: ResultSender, pending_count: usize },
     Reply(oneshot::Sender<Result<Reply, ClientError>>),
 }
 
@@ -180,7 +177,7 @@ impl Driver {
                     {
                         *pending_count -= results.len();
                         drop(permit.split(permit.num_permits().saturating_sub(*pending_count)));
-                        _ = sender.send((results, unknown_cause.map(Box::new)));
+                        sender.send_results(results, unknown_cause);
                     }
                     if is_last {
                         state.waiters.remove(&call);

@@ -51,20 +51,26 @@ impl Client {
         let mut records = Vec::new();
         while let Some(blocks) = feed.next_blocks().await? {
             for decided in blocks {
-                records.extend(
-                    decided.operations.get_rows().iter().map(|row| (row.id, decided.block)),
-                );
+                records.extend(decided.iter_records().map(|record| {
+                    let hold = record.find_expired_hold();
+                    (hold.unwrap_or(record.id), hold.is_some(), decided.block)
+                }));
             }
         }
         Ok(check_records(records))
     }
 }
 
-fn check_records(mut records: Vec<(PaymentId, BlockNumber)>) -> IdAuditReport {
+/// A record whose flag is set is an expiry, and has the ID of its hold.
+fn check_records(mut records: Vec<(PaymentId, bool, BlockNumber)>) -> IdAuditReport {
     records.sort_unstable();
-    let pairs = records.array_windows().filter(|[first, second]| first.0 == second.0);
-    let duplicates =
-        pairs.map(|[first, second]| DuplicateId { id: first.0, blocks: [first.1, second.1] });
+    let pairs = records
+        .array_windows()
+        .filter(|[first, second]| (first.0, first.1) == (second.0, second.1));
+    let duplicates = pairs.map(|&[(id, is_expiry, first_block), (.., second_block)]| DuplicateId {
+        id: if is_expiry { id.derive_expiry_id() } else { id },
+        blocks: [first_block, second_block],
+    });
     IdAuditReport { operation_count: records.len() as u64, duplicates: duplicates.collect() }
 }
 
@@ -75,10 +81,22 @@ mod tests {
     #[test]
     fn each_further_outcome_of_an_id_is_a_duplicate() {
         let records = [(7, 1), (5, 1), (9, 2), (7, 4), (9, 2), (7, 3), (6, 4)];
-        let actual =
-            check_records(records.map(|(id, block)| (PaymentId(id), BlockNumber(block))).into());
+        let actual = check_records(
+            records.map(|(id, block)| (PaymentId(id), false, BlockNumber(block))).into(),
+        );
         let duplicates = [(7, [1, 3]), (7, [3, 4]), (9, [2, 2])]
             .map(|(id, blocks)| DuplicateId { id: PaymentId(id), blocks: blocks.map(BlockNumber) });
         assert_eq!(actual, IdAuditReport { operation_count: 7, duplicates: duplicates.into() });
+    }
+
+    #[test]
+    fn only_the_second_expiry_of_a_hold_is_a_duplicate() {
+        let (hold, blocks) = (PaymentId(7), [2, 3].map(BlockNumber));
+        let records =
+            vec![(hold, false, BlockNumber(1)), (hold, true, blocks[0]), (hold, true, blocks[1])];
+        assert_eq!(
+            check_records(records).duplicates,
+            [DuplicateId { id: hold.derive_expiry_id(), blocks }]
+        );
     }
 }

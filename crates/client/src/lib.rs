@@ -36,6 +36,7 @@ mod legacy_settlements;
 mod options;
 mod pin;
 mod profile;
+mod result_channel;
 mod results;
 mod scan;
 

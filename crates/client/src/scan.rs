@@ -4,11 +4,12 @@
 //! before any of it is returned, so that a failover can start the shard over on another replica.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mergeledger_protocol::client::{Answer, BlockSelector, Query};
-use mergeledger_types::{Account, AssetId, BlockNumber, NodeId, ShardId, ShardSummary};
+use mergeledger_types::{Account, AssetId, BlockNumber, NodeId, Partition, ShardId, ShardSummary};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -24,7 +25,8 @@ type Pages = Vec<Vec<Account>>;
 pub struct AccountScan {
     client: Client,
     pin: PinnedBlock,
-    next_shard_index: usize,
+    /// The indices of the shards whose scan has not begun.
+    remaining_shards: Range<usize>,
     shard_scans: JoinSet<Result<Pages, ClientError>>,
     pages: VecDeque<Vec<Account>>,
     error: Option<ClientError>,
@@ -35,14 +37,22 @@ impl AccountScan {
         client: &Client,
         consistency: Consistency,
     ) -> Result<Self, ClientError> {
+        let pin = PinnedBlock::acquire(client, consistency).await?;
         Ok(Self {
             client: client.clone(),
-            pin: PinnedBlock::acquire(client, consistency).await?,
-            next_shard_index: 0,
+            remaining_shards: 0..pin.holders.len(),
+            pin,
             shard_scans: JoinSet::new(),
             pages: VecDeque::new(),
             error: None,
         })
+    }
+
+    /// Reads only the accounts in the shards of `partition`. Call it before the first page.
+    pub fn with_partition(mut self, partition: Partition) -> Self {
+        let shards = partition.get_shards(self.client.get_cached_config().get_shard_count());
+        self.remaining_shards = shards.start.0.into()..shards.end.0.into();
+        self
     }
 
     pub fn get_block(&self) -> BlockNumber {
@@ -92,15 +102,14 @@ impl AccountScan {
 
     fn start_shard_scans(&mut self) {
         while self.shard_scans.len() < CONCURRENT_SHARD_COUNT
-            && self.next_shard_index < self.pin.holders.len()
+            && let Some(shard_index) = self.remaining_shards.next()
         {
             let (client, block) = (self.client.clone(), self.pin.block);
-            let (shard, nodes) = self.get_replicas(self.next_shard_index);
+            let (shard, nodes) = self.get_replicas(shard_index);
             self.shard_scans.spawn(async move {
                 read_shard(&client, shard, nodes, |node| scan_replica(&client, block, shard, node))
                     .await
             });
-            self.next_shard_index += 1;
         }
     }
 }

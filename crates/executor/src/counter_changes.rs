@@ -4,15 +4,19 @@
 //! account index and of each counter. It has differences, so it can also undo its block. The column
 //! of a counter that no account has changed is constant, and takes no bytes per account.
 
+use std::ops::Range;
+
 use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::column::{Column, encode_column};
 use mergeledger_types::{Account, PeriodUsage};
 
 use crate::index_column::{IndexColumn, encode_indices};
-use crate::sort::sort_by_radix;
-use crate::table::{AccountIndex, decode_signed, encode_signed};
+use crate::table::{AccountIndex, BasicCounters, decode_signed, encode_signed};
 
 pub const COUNTER_COUNT: usize = 10;
+
+/// The indices of the words of [`BasicCounters`] among those of [`Counters`].
+const BASIC_WORD_INDICES: [usize; 4] = [0, 1, 2, 6];
 
 /// What payments change in an account, besides its balance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,15 +89,27 @@ impl CounterChange {
         self.differences.iter().fold(0, |bits, difference| bits | difference) == 0
     }
 
-    /// Returns the same change, if it concerns only `held`, the day and that day's debits. The other
-    /// differences are then constants for the compiler.
     #[inline(always)]
-    pub fn find_daily_debit_change(&self) -> Option<Self> {
-        let [held, day, amount, _, _, _, count, ..] = self.differences;
-        let differences = [held, day, amount, 0, 0, 0, count, 0, 0, 0];
-        let pairs = differences.iter().zip(&self.differences);
-        (pairs.fold(0, |bits, (left, right)| bits | left ^ right) == 0)
-            .then_some(Self { differences, ..*self })
+    fn get_basic_differences(&self) -> [u64; BASIC_WORD_INDICES.len()] {
+        let [first, second, third, fourth] = BASIC_WORD_INDICES;
+        let words = &self.differences;
+        [words[first], words[second], words[third], words[fourth]]
+    }
+
+    /// Returns whether it changes only words of [`BasicCounters`].
+    #[inline(always)]
+    fn is_basic(&self) -> bool {
+        let indices = (0..COUNTER_COUNT).filter(|index| !BASIC_WORD_INDICES.contains(index));
+        indices.fold(0, |bits, index| bits | self.differences[index]) == 0
+    }
+
+    /// Returns `None` if it changes other counters.
+    #[inline(always)]
+    pub fn apply_to_basic_counters(&self, counters: BasicCounters) -> Option<BasicCounters> {
+        let Counters { held, period_usage: usage } = self.apply_to_counters(&counters.into());
+        let (debited_amount, debit_count) = (usage.debited_this_day, usage.debit_count_this_day);
+        let counters = BasicCounters { held, day: usage.day, debited_amount, debit_count };
+        self.is_basic().then_some(counters)
     }
 
     pub fn to_inverse(self) -> Self {
@@ -110,26 +126,54 @@ impl CounterChange {
     }
 }
 
-/// `changes` are of distinct accounts, in any order.
-pub fn encode_counter_changes(changes: &[CounterChange], output: &mut Vec<u8>) {
-    if changes.is_empty() {
-        return;
+/// The changes of a block, by ascending account index. Most change only [`BasicCounters`].
+#[derive(Default)]
+pub struct CounterChanges {
+    rows: Vec<(AccountIndex, [u64; BASIC_WORD_INDICES.len()])>,
+    /// The changes of other counters, each with its index in `rows`.
+    wide_changes: Vec<(usize, CounterChange)>,
+}
+
+impl CounterChanges {
+    pub fn with_capacity(change_count: usize) -> Self {
+        Self { rows: Vec::with_capacity(change_count), wide_changes: Vec::new() }
     }
-    // The changes are large, so only their positions are sorted.
-    let mut order = Vec::from_iter(changes.iter().map(|change| change.account_index).zip(0u32..));
-    let max_index = order.iter().map(|entry| entry.0).fold(0, AccountIndex::max);
-    sort_by_radix(&mut order, max_index + 1, |entry| entry.0);
-    encode_indices(order.iter().map(|entry| entry.0), output);
-    let mut merged_differences = [0; COUNTER_COUNT];
-    for change in changes {
-        merged_differences.iter_mut().zip(change.differences).for_each(|(bits, it)| *bits |= it);
+
+    pub fn get_change_count(&self) -> usize {
+        self.rows.len()
     }
-    for (index, bits) in merged_differences.into_iter().enumerate() {
-        // A column of zeros has the same bytes for every length.
-        let order = if bits == 0 { &order[..1] } else { &order[..] };
-        let differences =
-            order.iter().map(|it| changes[it.1 as usize].differences[index].cast_signed());
-        encode_column(differences.map(encode_signed), output);
+
+    /// Ignores an empty change, without a branch on that.
+    #[inline(always)]
+    pub fn push_change(&mut self, change: &CounterChange) {
+        let row_count = self.rows.len();
+        if !change.is_basic() {
+            self.wide_changes.push((row_count, *change));
+        }
+        self.rows.push((change.account_index, change.get_basic_differences()));
+        self.rows.truncate(row_count + usize::from(!change.is_empty()));
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        if self.rows.is_empty() {
+            return;
+        }
+        encode_indices(self.rows.iter().map(|row| row.0), output);
+        let encode_difference = |difference: u64| encode_signed(difference.cast_signed());
+        for index in 0..COUNTER_COUNT {
+            if let Some(column) = BASIC_WORD_INDICES.iter().position(|&it| it == index) {
+                encode_column(self.rows.iter().map(|row| encode_difference(row.1[column])), output);
+                continue;
+            }
+            // A column of zeros has the same bytes for every length.
+            let mut differences = vec![0];
+            for (row, change) in self.wide_changes.iter().filter(|it| it.1.differences[index] != 0)
+            {
+                differences.resize(self.rows.len(), 0);
+                differences[*row] = change.differences[index];
+            }
+            encode_column(differences.iter().copied().map(encode_difference), output);
+        }
     }
 }
 
@@ -157,18 +201,27 @@ impl<'a> CounterColumns<'a> {
         }
     }
 
-    /// Iterates over the changes of `first_index` and all later accounts.
-    pub fn iter_changes_from(
+    /// Iterates over all changes, also if their indices are invalid.
+    pub fn iter_all_changes(&self) -> impl Iterator<Item = CounterChange> {
+        (0..self.account_indices.row_count).map(|row| self.get_change(row))
+    }
+
+    /// Iterates over the changes of the accounts at `indices`.
+    pub fn iter_changes(
         &self,
-        first_index: AccountIndex,
+        indices: Range<AccountIndex>,
     ) -> impl Iterator<Item = CounterChange> {
-        self.account_indices.find_rows_from(first_index).map(|row| {
-            let get_difference =
-                |column: &Column| decode_signed(column.get_value(row)).cast_unsigned();
-            CounterChange {
-                account_index: self.account_indices.get_index(row),
-                differences: self.differences.each_ref().map(get_difference),
-            }
-        })
+        let rows = self.account_indices.find_rows_from(indices.start);
+        rows.take_while(move |&row| self.account_indices.get_index(row) < indices.end)
+            .map(|row| self.get_change(row))
+    }
+
+    #[inline]
+    fn get_change(&self, row: usize) -> CounterChange {
+        let get_difference = |column: &Column| decode_signed(column.get_value(row)).cast_unsigned();
+        CounterChange {
+            account_index: self.account_indices.get_index(row),
+            differences: self.differences.each_ref().map(get_difference),
+        }
     }
 }

@@ -50,6 +50,19 @@ impl DemandKind {
     pub const ALL: [Self; 6] =
         [Self::Payment, Self::Refund, Self::Hold, Self::Capture, Self::Void, Self::Offset];
 
+    /// Requires the encoding of a kind in the low three bits.
+    #[inline(always)]
+    pub fn from_low_bits(byte: u8) -> Self {
+        match byte & 7 {
+            0 => Self::Payment,
+            1 => Self::Refund,
+            2 => Self::Hold,
+            3 => Self::Capture,
+            4 => Self::Void,
+            _ => Self::Offset,
+        }
+    }
+
     #[inline(always)]
     pub fn counts_for_periods(self) -> bool {
         matches!(self, Self::Payment | Self::Hold)
@@ -178,13 +191,6 @@ pub struct Delta {
     pub amount: u128,
 }
 
-impl Delta {
-    #[inline(always)]
-    pub fn get_saturated_amount(&self) -> u64 {
-        u64::try_from(self.amount).unwrap_or(u64::MAX)
-    }
-}
-
 #[inline(always)]
 pub fn split_leg(Leg { from, to, amount, asset }: Leg) -> [Delta; 2] {
     [(from, Side::Debit), (to, Side::Credit)]
@@ -214,19 +220,6 @@ pub fn merge_deltas(new_deltas: impl Iterator<Item = Delta>, deltas: &mut Vec<De
             None => deltas.push(delta),
         }
     }
-}
-
-/// Returns the net and the gross amount of `legs` for `key`, indexed by [`Limit`].
-#[inline]
-pub fn compute_netted_amounts(legs: &[Leg], key: Key) -> [u128; 2] {
-    let mut totals = [0u128; 2];
-    for leg in legs.iter().filter(|leg| leg.asset == key.asset) {
-        for (total, account) in totals.iter_mut().zip([leg.from, leg.to]) {
-            *total += u128::from(if account == key.account { leg.amount } else { 0 });
-        }
-    }
-    let gross_amount = totals[key.side as usize];
-    [gross_amount.saturating_sub(totals[key.side.get_opposite() as usize]), gross_amount]
 }
 
 /// Returns the distance from `low` up to `high`, or 0 if `high` is lower.

@@ -11,6 +11,7 @@ use crate::demand::{LimitDemand, ReceivedDemand, ReceivedDemands};
 use crate::message::{Budget, Grant, GrantRecord, MessagesBuilder, ShortGrant};
 use crate::options::ExecutionOptions;
 use crate::owner::{Owner, Target};
+use crate::priority::Rank;
 use crate::sort::sort_by_radix;
 use crate::table::AccountTable;
 use crate::usage::UsedAmounts;
@@ -27,66 +28,52 @@ fn push_grant(records: &mut MessagesBuilder, demand: &ReceivedDemand, grant: Gra
 }
 
 /// Reserves every demand in full, and refuses those without an account. Returns the demands for the
-/// accounts whose gross usage exceeds an allowance of the snapshot, in priority order.
+/// accounts whose gross usage exceeds an allowance of the snapshot, in the order of `received`.
 pub fn reserve_demands<'a>(
     owner: &mut Owner,
     table: &mut AccountTable,
     received: &'a ReceivedDemands,
     records: &mut MessagesBuilder,
 ) -> Vec<TargetedDemand<'a>> {
-    let (mut usage_indices, mut settlements) = (Vec::new(), Vec::new());
-    let mut targets = Vec::with_capacity(received.get_demand_count());
-    owner.reserve_demands(table, received, |demand, target, remaining| {
-        let total = received.get_total(demand);
-        if total > remaining.into() {
-            handle_excess(demand, target, &mut usage_indices, &mut settlements, records);
+    let is_first_pass = owner.get_usage_count() == 0;
+    owner.assign_targets(table, received);
+    let mut answered_positions = owner.reserve_demands(table, received);
+    if is_first_pass {
+        owner.record_hottest_accounts(table);
+    }
+    let (mut usage_indices, mut demands) = (owner.find_exceeded_usages(table), Vec::new());
+    if !usage_indices.is_empty() {
+        let mut is_selected = vec![false; owner.get_usage_count()];
+        usage_indices.iter().for_each(|&index| is_selected[index] = true);
+        let targets = owner.get_targets().iter().copied().enumerate();
+        for (position, target) in
+            targets.filter(|it| is_selected.get(it.1.get_usage_index()) == Some(&true))
+        {
+            // A settlement of held funds takes no part in a division.
+            match target.get_kind() {
+                DemandKind::Capture => answered_positions.push(position),
+                DemandKind::Void => {}
+                _ => demands.push((target, &received.demands[position])),
+            }
         }
-        // A settlement of held funds takes no part in a division.
-        targets.push(if demand.kind.settles_hold() { Target::ACCOUNT_NOT_FOUND } else { target });
-        if demand.kind.draws_on_limits() { total } else { 0 }
-    });
-    for (target, demand) in settlements {
-        let account = owner.get_staged_account(table, target.get_usage_index());
-        if demand.kind == DemandKind::Capture {
-            owner.checked_usage_indices.push(target.get_usage_index());
-        }
-        if let Some(grant) = find_settlement_grant(&account, demand.kind) {
-            push_grant(records, &demand, grant);
+        owner.checked_usage_indices.append(&mut usage_indices);
+    }
+    for position in answered_positions {
+        let (target, demand) = (owner.get_targets()[position], &received.demands[position]);
+        let grant = match target {
+            Target::ACCOUNT_NOT_FOUND => Some(Grant::Refused(RefusalReason::AccountNotFound)),
+            Target::ASSET_MISMATCH => Some(Grant::Refused(RefusalReason::AssetMismatch)),
+            _ => {
+                let account = owner.get_staged_account(table, target.get_usage_index());
+                find_settlement_grant(&account, demand.get_kind())
+            }
+        };
+        if let Some(grant) = grant {
+            push_grant(records, demand, grant);
             owner.count_exceptions(target, 1);
         }
     }
-    if usage_indices.is_empty() {
-        return Vec::new();
-    }
-    let mut is_selected = vec![false; owner.get_usage_count()];
-    usage_indices.retain(|&index| !std::mem::replace(&mut is_selected[index], true));
-    owner.prefetch_accounts(table, &usage_indices);
-    owner.checked_usage_indices.append(&mut usage_indices);
-    let (mut demands, mut targets) = (Vec::new(), &targets[..]);
-    for rank in &received.ranks {
-        let pairs = targets.iter().copied().zip(rank);
-        demands
-            .extend(pairs.filter(|pair| is_selected.get(pair.0.get_usage_index()) == Some(&true)));
-        targets = &targets[rank.len()..];
-    }
     demands
-}
-
-#[inline(never)]
-fn handle_excess(
-    demand: &ReceivedDemand,
-    target: Target,
-    usage_indices: &mut Vec<usize>,
-    settlements: &mut Vec<(Target, ReceivedDemand)>,
-    records: &mut MessagesBuilder,
-) {
-    let reason = match target {
-        Target::ACCOUNT_NOT_FOUND => RefusalReason::AccountNotFound,
-        Target::ASSET_MISMATCH => RefusalReason::AssetMismatch,
-        _ if demand.kind.settles_hold() => return settlements.push((target, *demand)),
-        _ => return usage_indices.push(target.get_usage_index()),
-    };
-    push_grant(records, demand, Grant::Refused(reason));
 }
 
 /// Returns the record for a `Capture` or `Void` demand, if it needs one.
@@ -101,7 +88,7 @@ fn find_settlement_grant(account: &Account, kind: DemandKind) -> Option<Grant> {
     (kind == DemandKind::Void && starts != [None; 2]).then_some(Grant::Settled(starts))
 }
 
-/// Returns the renewals in priority order. They are reserved already.
+/// Returns the renewals in the order of `received`. They are reserved already.
 pub fn target_renewals<'a>(
     owner: &mut Owner,
     received: &'a ReceivedDemands,
@@ -111,7 +98,7 @@ pub fn target_renewals<'a>(
         owner.count_exceptions(target, 1);
         Ok((target, demand))
     };
-    received.iter_demands().map(target_renewal).collect()
+    received.demands.iter().map(target_renewal).collect()
 }
 
 /// Checks, after a block's last releases, that the requesters stayed within their grants and held funds.
@@ -186,6 +173,9 @@ impl<'a> Division<'a> {
         mut demands: Vec<TargetedDemand<'a>>,
     ) -> Result<(), DecodeError> {
         let get_usage_index = |demand: &TargetedDemand| demand.0.get_usage_index() as u32;
+        if !demands.is_sorted_by_key(|demand| demand.1.rank.0) {
+            sort_by_radix(&mut demands, Rank::COUNT.into(), |demand| demand.1.rank.0.into());
+        }
         sort_by_radix(&mut demands, owner.get_usage_count() as u32, get_usage_index);
         for demands in
             demands.chunk_by(|left, right| get_usage_index(left) == get_usage_index(right))
@@ -209,15 +199,15 @@ impl<'a> Division<'a> {
         self.entries.clear();
         let mut totals = [[0; Limit::COUNT]; 2];
         for &(_, demand) in demands {
-            let side = demand.side as usize;
+            let side = demand.get_side() as usize;
             let amounts =
                 Limit::ALL.map(|limit| self.received.get_limit_demand(demand, limit).total);
             let (amount, gross) = (amounts[Limit::Cap as usize], &mut used_amounts.gross[side]);
             *gross = (gross.checked_sub(amount))
                 .ok_or_else(|| DecodeError::from_value("renewed amount", amount, 0..=*gross))?;
             (used_amounts.extension.subtract_deltas(
-                demand.kind,
-                demand.side,
+                demand.get_kind(),
+                demand.get_side(),
                 self.received.get_total(demand),
                 demand.count,
             ))
@@ -252,7 +242,8 @@ impl<'a> Division<'a> {
         for &(share_index, demand) in &self.entries {
             let Share { short_grants, answered_entries, .. } = &mut self.shares[share_index];
             let is_budget_sent = answered_entries.iter().any(Option::is_some);
-            let last_entry = answered_entries[demand.side as usize].replace(demand.entry_index);
+            let last_entry =
+                answered_entries[demand.get_side() as usize].replace(demand.entry_index);
             let budget: Budget = short_grants.map(|[headroom, cap, ..]| [headroom, cap]);
             let period_budget: Budget = short_grants.map(|[.., cap, count]| [cap, count]);
             let has_period_grant = period_budget.as_flattened().iter().any(Option::is_some);
@@ -286,7 +277,8 @@ impl<'a> Division<'a> {
     fn divide_limit(&mut self, side: Side, limit: Limit, allowance: u128) {
         let get_total = |share: &Share| share.totals[side as usize][limit as usize];
         let mut remaining = allowance - self.assign_reserves(side, limit, allowance);
-        for &(share_index, demand) in self.entries.iter().filter(|entry| entry.1.side == side) {
+        for &(share_index, demand) in self.entries.iter().filter(|entry| entry.1.get_side() == side)
+        {
             let LimitDemand { total, smallest } = self.received.get_limit_demand(demand, limit);
             let share = &mut self.shares[share_index];
             let reserved_amount = total.min(share.unassigned_reserve);
@@ -315,8 +307,10 @@ impl<'a> Division<'a> {
         let weight_sum: u128 = self.shares.iter().map(|share| get_weight(share, side)).sum();
         let assign_reserve = |share: &mut Share| {
             let offset_weight = get_weight(share, side).min(get_weight(share, side.get_opposite()));
-            let reserve =
-                if offset_weight == 0 { 0 } else { allowance * offset_weight / weight_sum };
+            let reserve = match offset_weight {
+                0 => 0,
+                _ => allowance * offset_weight / weight_sum,
+            };
             (share.granted_amount, share.unassigned_reserve) = (reserve, reserve);
             reserve
         };

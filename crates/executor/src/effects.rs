@@ -27,14 +27,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::cap_window::CapWindowChange;
-use crate::counter_changes::{CounterChange, CounterColumns, encode_counter_changes};
-use crate::hash::mix_words;
+use crate::counter_changes::{CounterChange, CounterChanges, CounterColumns};
 use crate::index_column::{IndexColumn, encode_indices};
 use crate::settlements::SettlementEffects;
-use crate::table::{
-    AccountIndex, AccountTable, CACHED_ACCOUNT_COUNT, FoundAccount, Record, decode_signed,
-    encode_signed,
-};
+use crate::table::{AccountIndex, AccountTable, decode_signed, encode_signed};
 use crate::worklist::{Disposition, Position};
 
 /// Returns the first byte of a checkpoint, and of [`EffectsFormat::Released`]. Format 2 equals format
@@ -148,33 +144,22 @@ pub struct BalanceChange {
 /// Adds each difference to its balance, and returns the checksum of the new balances.
 pub fn apply_balance_changes(table: &mut AccountTable, changes: &[BalanceChange]) -> u64 {
     let mut checksum = 0u64;
-    table.visit_records(
+    table.visit_accounts(
         changes,
         |change| change.account_index,
-        |change, account| apply_difference(account.record, change.difference, &mut checksum),
+        |table, &BalanceChange { account_index, difference }| {
+            checksum = checksum.wrapping_add(table.add_balance(account_index, difference));
+        },
     );
-    changes.iter().for_each(|it| table.update_checksum(it.account_index, it.difference));
     checksum
 }
 
-/// `checksum` does not depend on the order of the calls.
-#[inline(always)]
-pub fn apply_difference(record: &mut Record, difference: i64, checksum: &mut u64) {
-    record.balance = record.balance.wrapping_add(difference);
-    *checksum = checksum.wrapping_add(mix_words(record.id, record.balance.cast_unsigned()));
-}
-
 pub fn revert_balance_changes(table: &mut AccountTable, changes: &[BalanceChange]) {
-    table.visit_records(
+    table.visit_accounts(
         changes,
         |change| change.account_index,
-        |change, FoundAccount { record, .. }| {
-            record.balance = record.balance.wrapping_sub(change.difference);
-        },
+        |table, it| _ = table.add_balance(it.account_index, it.difference.wrapping_neg()),
     );
-    for change in changes {
-        table.update_checksum(change.account_index, change.difference.wrapping_neg());
-    }
 }
 
 /// A view of encoded balance changes.
@@ -222,6 +207,7 @@ pub struct ChainLink {
 }
 
 /// What an executed block did to its owner's accounts.
+#[derive(Default)]
 pub struct AccountChanges {
     /// Encoded before any balance changed.
     pub created_accounts: Vec<u8>,
@@ -229,8 +215,7 @@ pub struct AccountChanges {
     pub new_limits: Vec<(AccountIndex, Limits)>,
     /// The table has these and `counter_changes` already.
     pub changes: Vec<BalanceChange>,
-    /// Unsorted.
-    pub counter_changes: Vec<CounterChange>,
+    pub counter_changes: CounterChanges,
     /// See [`CapWindowChange::added_amounts`].
     pub capped_amounts: Vec<(AccountIndex, [u64; 2])>,
     pub checksum: u64,
@@ -253,7 +238,8 @@ pub fn encode_effects(
         | decisions.cap_window.as_ref().map_or(0, |_| CAP_WINDOW_FLAG);
     let mut output = Vec::with_capacity(
         128 + decisions.dispositions.len() * 12
-            + (changes.len() + counter_changes.len()) * 8
+            + changes.len() * 8
+            + counter_changes.get_change_count() * 12
             + decisions.settlements.hold_changes.len() * 64
             + decisions.settlements.parent_states.len() * 96
             + created_accounts.len(),
@@ -273,7 +259,7 @@ pub fn encode_effects(
     encode_column(changes.iter().map(|change| encode_signed(change.difference)), &mut output);
     output.extend(checksum.to_le_bytes());
     let counter_offset = output.len();
-    encode_counter_changes(&counter_changes, &mut output);
+    counter_changes.encode(&mut output);
     let counter_range = counter_offset..output.len();
     let digest = xxh3_128(&output);
     output.extend(digest.to_le_bytes());
@@ -333,11 +319,8 @@ impl<'a> ReceivedEffects<'a> {
         validate_indices(new_limits.iter().map(|entry| entry.0), table)?;
         let capped_amounts = self.decisions.cap_window.iter().flat_map(|it| &it.added_amounts);
         validate_indices(capped_amounts.map(|entry| entry.0), table)?;
-        let mut checksum = apply_balance_changes(table, &differences.balances);
-        for changes in differences.counters.chunks(CACHED_ACCOUNT_COUNT) {
-            table.prefetch_accounts(changes.iter().map(|change| change.account_index));
-            checksum = checksum.wrapping_add(table.apply_counter_changes(changes));
-        }
+        let checksum = apply_balance_changes(table, &differences.balances)
+            .wrapping_add(table.apply_counter_changes(&differences.counters));
         if checksum != differences.checksum {
             differences.revert_changes(table);
             return Err(DecodeError::Malformed(
@@ -371,8 +354,7 @@ impl<'a> Differences<'a> {
         let balances = Vec::from_iter(BalanceColumns::decode(&mut input)?.iter_changes_from(0));
         let (&checksum, counter_columns) =
             input.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        let counters =
-            Vec::from_iter(CounterColumns::decode(counter_columns)?.iter_changes_from(0));
+        let counters = Vec::from_iter(CounterColumns::decode(counter_columns)?.iter_all_changes());
         validate_indices(balances.iter().map(|change| change.account_index), table)?;
         validate_indices(counters.iter().map(|change| change.account_index), table)?;
         Ok(Self { balances, checksum: u64::from_le_bytes(checksum), counters, counter_columns })

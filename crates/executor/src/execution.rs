@@ -175,15 +175,13 @@ impl StagedBlock {
             timestamp_micros: self.decisions.timestamp_micros,
             max_open_hold_count: self.max_open_hold_count,
             actors: &self.actors,
-            shard_count,
-            seed: options.seed,
+            options,
             find_parent_state,
         };
         let positions = std::mem::take(&mut self.planned_positions);
         let (plan, deltas) =
             SettlementPlan::new(input, &positions, &mut self.decisions.dispositions);
-        let (demands, messages) = deltas.combine_demands(options);
-        self.requester.demands.prepend_demands(demands, 0, options);
+        let messages = self.requester.demands.push_part(deltas, options);
         let outbox =
             mark_messages(Outbox::from_messages(messages), plan.has_waiting_payment, shard_count);
         (self.settlement_plan, self.settlement_round) = (Some(plan), SettlementRound::new(outbox));

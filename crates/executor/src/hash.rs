@@ -4,8 +4,6 @@ use mergeledger_types::{Account, PeriodLimits};
 
 use crate::counter_changes::Counters;
 
-const SLOTS_PER_USE: usize = 2;
-
 /// Seeds a ledger's hash tables, and never affects an output. It must be random and secret, because
 /// a caller who knows it can choose IDs that collide.
 #[derive(Clone, Copy)]
@@ -98,6 +96,14 @@ pub fn hash_counters(counters: &Counters) -> u64 {
     sum_weighted_words(counters.to_words())
 }
 
+/// Extends a checksum with independent products. Every change of one word changes it.
+#[inline(always)]
+pub fn chain_words<const COUNT: usize>(checksum: u64, mut words: [u64; COUNT]) -> u64 {
+    // Without this, changes of the highest bits of two words would cancel.
+    words.iter_mut().for_each(|word| *word ^= *word >> 32);
+    chain_word(checksum, sum_weighted_words(words))
+}
+
 /// The weights are odd, so every change of one word changes the sum.
 #[inline(always)]
 fn sum_weighted_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {
@@ -122,58 +128,11 @@ fn multiply_folded(first: u64, second: u64) -> u64 {
     product as u64 ^ (product >> 64) as u64
 }
 
-/// Returns, for each of `keys`, the lowest index of a key with the same words.
-///
-/// In each round, a slot goes to the first key that hashes to it, and the keys that lose their slot
-/// take another round. Unlike probing, no step depends on the previous key or takes a branch.
-#[inline(always)]
-pub fn find_first_uses<K>(
-    keys: &[K],
-    get_words: impl Fn(&K) -> [u64; 2],
-    seed: HashSeed,
-) -> Vec<u32> {
-    let mut first_uses = vec![0u32; keys.len()];
-    let mut slots = vec![0u32; keys.len() * SLOTS_PER_USE];
-    let (mut indices, mut seed) = (Vec::from_iter(0..keys.len() as u32), seed);
-    while !indices.is_empty() {
-        let slots = &mut slots[..indices.len() * SLOTS_PER_USE];
-        for &index in indices.iter().rev() {
-            let [first, second] = get_words(&keys[index as usize]);
-            let slot_index = ((hash_key(first, second, seed) >> 32) * slots.len() as u64) >> 32;
-            slots[slot_index as usize] = index;
-            first_uses[index as usize] = slot_index as u32;
-        }
-        let mut collision_count = 0;
-        for position in 0..indices.len() {
-            let index = indices[position] as usize;
-            let first_use = slots[first_uses[index] as usize];
-            first_uses[index] = first_use;
-            let [own, other] = [get_words(&keys[index]), get_words(&keys[first_use as usize])];
-            indices[collision_count] = index as u32;
-            collision_count += usize::from((own[0] ^ other[0]) | (own[1] ^ other[1]) != 0);
-        }
-        indices.truncate(collision_count);
-        seed = HashSeed(chain_word(seed.0, 1));
-    }
-    first_uses
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-
-    #[test]
-    fn first_uses_are_exact_also_if_all_keys_collide_in_the_first_round() {
-        let seed = HashSeed(7);
-        for first_word in [1, seed.0 ^ 0x243F_6A88_85A3_08D3] {
-            let keys = Vec::from_iter((0..3000u64).map(|index| index * index % 1009));
-            let find_first_use = |key| keys.iter().position(|other| other == key).unwrap() as u32;
-            let expected = Vec::from_iter(keys.iter().map(find_first_use));
-            assert_eq!(find_first_uses(&keys, |&key| [first_word, key], seed), expected);
-        }
-    }
 
     #[test]
     fn keys_that_collide_under_one_seed_spread_under_another() {

@@ -2,10 +2,12 @@
 //!
 //! A bug in the merge rule has equal digests on all replicas, so this check shares no code with it.
 
+use std::hint::select_unpredictable;
+
 use mergeledger_types::{Account, AccountId};
 
-use crate::table::Record;
-use crate::usage::UsageExtension;
+use crate::table::{BasicAccount, BasicCounters, Record};
+use crate::usage::{NarrowExtension, UsageExtension};
 
 /// Returns the change of a balance modulo 2^64, given a block's gross debits and credits. Requires an
 /// account whose only limit is its floor, and that has no held funds before or after.
@@ -20,6 +22,37 @@ pub fn compute_checked_difference(record: &Record, [debits, credits]: [u128; 2])
         report_plain_violation(record, debits, credits);
     }
     difference as i64
+}
+
+/// Equals [`compute_checked_account`] for a basic account.
+/// Returns the change of the balance modulo 2^64, and the new counters. Returns `None` in place of a panic.
+#[inline(always)]
+pub fn compute_checked_counters(
+    account: &BasicAccount,
+    [debits, credits]: [u64; 2],
+    extension: NarrowExtension,
+) -> Option<(i64, BasicCounters)> {
+    let BasicAccount { limits, counters, .. } = *account;
+    let held_change = i128::from(extension.placed_amount) - i128::from(extension.captured_amount);
+    let difference = i128::from(credits) - i128::from(debits) + held_change;
+    let balance = i128::from(account.balance) + difference;
+    let held = i128::from(counters.held) + held_change - i128::from(extension.released_amount);
+    let amount =
+        select_unpredictable(limits.has_cap, debits.checked_sub(extension.exempt_amount)?, 0);
+    let count = select_unpredictable(limits.has_count_limit, extension.debit_count, 0);
+    let is_valid = (held >= 0)
+        & (balance - held >= account.floor.into())
+        & (balance <= account.ceiling.into())
+        & (amount <= limits.cap.saturating_sub(counters.debited_amount))
+        & (count <= limits.count_limit.saturating_sub(counters.debit_count));
+    let counters = BasicCounters {
+        held: held as u64,
+        day: counters.day,
+        debited_amount: (counters.debited_amount.wrapping_add(amount))
+            .saturating_sub(extension.restored_amount),
+        debit_count: counters.debit_count.wrapping_add(count),
+    };
+    is_valid.then_some((difference as i64, counters))
 }
 
 /// Returns `account` after a block. It has the limits and the period usage at the start of that block.
@@ -92,9 +125,13 @@ mod tests {
     use std::panic::catch_unwind;
 
     use mergeledger_types::{AssetId, Limits, PeriodLimits, PeriodUsage};
+    use proptest::prelude::*;
 
     use super::*;
+    use crate::HashSeed;
+    use crate::counter_changes::Counters;
     use crate::release::held_changes::HeldChange;
+    use crate::table::AccountTable;
     use crate::usage::UsedAmounts;
 
     fn compute_checked_account(account: &Account, amounts: &UsedAmounts) -> Account {
@@ -130,6 +167,43 @@ mod tests {
             assert_violation(&account, &amounts);
             amounts.extension.exempt_amounts[index % 2] = 1;
             assert_eq!(compute_checked_account(&account, &amounts).period_usage, expected);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        /// The amounts are small, so that each limit is often met exactly.
+        #[test]
+        fn basic_check_equals_the_general_one(
+            [debits, credits, placed_amount, captured_amount, held, used_amount] in [0..6u64, 0..6, 0..3, 0..3, 0..4, 0..4],
+            [released_amount, restored_amount, exempt_amount] in [0..2u64, 0..2, 0..3],
+            (floor, ceiling, cap) in (-2..9i64, 8..16i64, prop::option::of(0..9u64)),
+            (count, used_count, count_limit) in (0..3u32, 0..3u32, prop::option::of(0..5u32)),
+            (day, utc_offset_seconds, seconds) in (1..4, -86_399..86_400, 86_400..4 * 86_400u64),
+        ) {
+            let periods = PeriodLimits::new([cap, None, None, None], utc_offset_seconds).with_count_limits([count_limit, None]);
+            let period_usage = PeriodUsage::new(day, [cap.map_or(0, |_| used_amount), 0, 0, 0])
+                .with_counts([count_limit.map_or(0, |_| used_count), 0]);
+            let stored = Account { held, period_usage, ..create_account(Limits { floor, ceiling, periods, ..Limits::default() }) };
+            let mut table = AccountTable::new(HashSeed(1));
+            table.insert_account(&stored);
+            let (restored_amount, exempt_amount) = (restored_amount.min(released_amount), exempt_amount.min(debits));
+            let basic = NarrowExtension { placed_amount, captured_amount, released_amount, restored_amount, exempt_amount, debit_count: count };
+            let account = table.find_basic_account(0).unwrap().advance_time(seconds * 1_000_000);
+            let actual = compute_checked_counters(&account, [debits, credits], basic);
+
+            let staged = Account { period_usage: period_usage.advance_time(&periods, seconds * 1_000_000), ..stored };
+            let mut amounts = create_amounts([debits.into(), credits.into()]);
+            (amounts.extension.placed_amount, amounts.extension.captured_amount) = (placed_amount.into(), captured_amount.into());
+            amounts.extension.held_change = HeldChange { released: released_amount, restored: [restored_amount, 0] };
+            amounts.extension.exempt_amounts = [exempt_amount.into(), 0];
+            amounts.extension.counts = [Some(count.into()), Some(1)];
+            let expected = catch_unwind(|| compute_checked_account(&staged, &amounts)).ok();
+            prop_assert_eq!(
+                actual.map(|(difference, counters)| (stored.balance + difference, Counters::from(counters))),
+                expected.map(|account| (account.balance, Counters::from(&account)))
+            );
         }
     }
 

@@ -1,7 +1,7 @@
 //! The public face of one shard: stages blocks, commits them atomically, and serves reads.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use mergeledger_protocol::digest::ShardDigest;
@@ -12,6 +12,7 @@ use mergeledger_types::{
 };
 
 use crate::cap_window::CapWindow;
+use crate::checkpoint::CheckpointEncoder;
 use crate::effects::{AppliedEffects, ChainLink, ReceivedEffects, encode_effects};
 use crate::execution::StagedBlock;
 use crate::holds::OpenHold;
@@ -41,6 +42,8 @@ pub struct ShardLedger {
     /// The sum of their memory.
     image_bytes: usize,
     oldest_pinned_block: Option<BlockNumber>,
+    /// The blocks of the unfinished checkpoints.
+    checkpoint_pins: Vec<Weak<BlockNumber>>,
 }
 
 impl ShardLedger {
@@ -66,11 +69,31 @@ impl ShardLedger {
             before_images: VecDeque::new(),
             image_bytes: 0,
             oldest_pinned_block: None,
+            checkpoint_pins: Vec::new(),
         }
     }
 
     pub fn encode_checkpoint(&self) -> Vec<u8> {
         self.state.encode_checkpoint()
+    }
+
+    /// Starts to append the result of [`Self::encode_checkpoint`] to `output`. Blocks may execute
+    /// between the later calls of [`Self::copy_checkpoint_page`].
+    pub fn start_checkpoint(&mut self, output: Vec<u8>) -> CheckpointEncoder {
+        let encoder = CheckpointEncoder::new(&self.state, output);
+        self.checkpoint_pins.push(encoder.create_pin());
+        encoder
+    }
+
+    /// Returns false if `encoder`, which this ledger has started, has no page left.
+    pub fn copy_checkpoint_page(&self, encoder: &mut CheckpointEncoder) -> bool {
+        let pin = encoder.create_pin();
+        assert!(
+            self.checkpoint_pins.iter().any(|it| it.ptr_eq(&pin)),
+            "encoder is of another ledger"
+        );
+        let snapshot = self.get_snapshot(encoder.get_block()).expect("a pinned block is readable");
+        encoder.copy_page(snapshot.table, snapshot.later_images)
     }
 
     /// Returns the checkpoint before `effects`, which are those of the last blocks in order. It lacks
@@ -107,8 +130,13 @@ impl ShardLedger {
 
     /// Keeps those of `ids` that are open holds after the newest block if `is_open`, and else the others.
     pub fn retain_holds(&self, ids: &mut Vec<PaymentId>, is_open: bool) {
-        self.state.holds.prefetch_holds(ids.iter().copied());
-        ids.retain(|&id| self.state.holds.contains_hold(id) == is_open);
+        let (holds, mut kept_count) = (&self.state.holds, 0);
+        for position in 0..ids.len() {
+            holds.prefetch_later_holds(position, |it| ids.get(it).copied());
+            ids[kept_count] = ids[position];
+            kept_count += usize::from(holds.contains_hold(ids[position]) == is_open);
+        }
+        ids.truncate(kept_count);
     }
 
     /// Returns a time at or before the earliest expiry of an open hold. It is after the newest
@@ -257,7 +285,10 @@ impl ShardLedger {
         }
         let worklist = Worklist { queue: &self.state.queue, input: &operations };
         validate_decisions(worklist, &received.decisions)?;
-        self.state.holds.validate_changes(&received.decisions.settlements.hold_changes)?;
+        self.state.holds.validate_changes(
+            &received.decisions.settlements.hold_changes,
+            self.state.table.get_seed(),
+        )?;
         self.abort_block();
         let applied =
             received.apply_to_table(&mut self.state.table).inspect_err(|_| self.abort_block())?;
@@ -353,8 +384,11 @@ impl ShardLedger {
     }
 
     fn drop_expired_images(&mut self) {
+        self.checkpoint_pins.retain(|pin| pin.strong_count() > 0);
+        let checkpoint_blocks = self.checkpoint_pins.iter().filter_map(|pin| Some(*pin.upgrade()?));
+        let oldest_block = checkpoint_blocks.chain(self.oldest_pinned_block).min();
         let pinned_count =
-            self.oldest_pinned_block.map_or(0, |block| self.state.block.0.saturating_sub(block.0));
+            oldest_block.map_or(0, |block| self.state.block.0.saturating_sub(block.0));
         let retained_count = pinned_count.max(self.count_readable_blocks());
         let expired_count = (self.before_images.len() as u64).saturating_sub(retained_count);
         for image in self.before_images.drain(..expired_count as usize) {
@@ -369,7 +403,9 @@ impl ShardLedger {
         let min_micros =
             self.state.timestamp_micros.saturating_sub(READABLE_DURATION.as_micros() as u64);
         let images = &self.before_images;
-        let expired_count = images.partition_point(|it| it.previous_timestamp_micros < min_micros);
+        // Unless a block is pinned, few images have expired, and a binary search would load more.
+        let expired_count =
+            images.iter().take_while(|it| it.previous_timestamp_micros < min_micros).count();
         ((images.len() - expired_count) as u64)
             .clamp(READABLE_BLOCK_COUNT, MAX_READABLE_BLOCK_COUNT)
     }

@@ -16,6 +16,7 @@
 //! input, so they are byte-identical on all replicas of a shard.
 
 mod cap_window;
+mod checkpoint;
 mod combiner;
 mod counter_changes;
 mod deduplication;
@@ -70,6 +71,7 @@ use mergeledger_types::{
     Actors, AssetId, BlockNumber, DecidedBlock, OperationTable, Outcome, PaymentId, StoredOperation,
 };
 
+pub use checkpoint::CheckpointEncoder;
 pub use deduplication::compute_repeat_result;
 pub use digest::{EffectsLink, are_effects_intact};
 pub use hash::HashSeed;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use mergeledger_protocol::{DecodeError, encode_into};
+use mergeledger_protocol::encode_into;
 use mergeledger_types::{RefusalReason, ShardCount, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -253,26 +253,9 @@ pub struct EntryOffsets {
 }
 
 impl EntryOffsets {
-    pub fn from_counts(mut counts: Vec<u32>) -> Self {
-        let mut end = 0;
-        for count in &mut counts {
-            end += *count;
-            *count = end;
-        }
-        Self { ends: counts }
-    }
-
     #[inline]
     pub fn get_range(&self, shard: ShardId) -> Range<usize> {
         let get_end = |index: usize| self.ends.get(index).map_or(0, |&end| end as usize);
         shard.to_index().checked_sub(1).map_or(0, get_end)..get_end(shard.to_index())
-    }
-
-    /// Returns the number of an entry that a received record names.
-    pub fn get_entry_number(&self, shard: ShardId, entry_index: u32) -> Result<usize, DecodeError> {
-        let number = self.get_range(shard).nth(entry_index as usize);
-        number.ok_or_else(|| {
-            DecodeError::from_value("entry index", entry_index, 0..self.get_range(shard).len())
-        })
     }
 }

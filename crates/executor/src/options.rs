@@ -41,12 +41,6 @@ impl ExecutionOptions {
         self.rules_version >= RulesVersion::NETTING
     }
 
-    /// Returns whether demands, renewals and releases state their number of deltas.
-    #[inline(always)]
-    pub fn has_counts(self) -> bool {
-        self.rules_version >= RulesVersion::WALLET
-    }
-
     /// See the module `renewal`.
     pub fn has_renewals(self) -> bool {
         self.rules_version >= RulesVersion::PROTOCOL_3

@@ -68,14 +68,17 @@ pub fn derive_outcomes(
     decisions: &Decisions,
 ) -> BlockOutcomes {
     let (dispositions, queue_length) = (&decisions.dispositions, queue.ages.len() as Position);
-    let positions = decisions.settlements.parent_changes.iter().map(|entry| entry.0);
-    Worklist { queue: &queue, input: &operations }.prefetch_bodies(positions);
-    decisions.settlements.visit_parent_states(|position, state| {
-        match position.checked_sub(queue_length) {
-            Some(index) => operations.set_parent_state(index as usize, state),
-            None => queue.operations.set_parent_state(position as usize, state),
-        }
-    });
+    // A deferred settlement keeps its state, so these precede the next queue.
+    for (position, state) in &decisions.settlements.parent_states {
+        set_parent_state((&mut queue, &mut operations), *position, state.clone());
+    }
+    let parent_changes = &decisions.settlements.parent_changes;
+    for (index, &(position, change_index)) in parent_changes.iter().enumerate() {
+        let worklist = Worklist { queue: &queue, input: &operations };
+        worklist.prefetch_later_bodies(index, |it| parent_changes.get(it).map(|entry| entry.0));
+        let state = decisions.settlements.get_hold_state(change_index);
+        set_parent_state((&mut queue, &mut operations), position, state);
+    }
     let next_queue = collect_deferred(Worklist { queue: &queue, input: &operations }, dispositions);
     let first_input_entry = dispositions.partition_point(|entry| entry.0 < queue_length);
 
@@ -115,6 +118,18 @@ pub fn derive_outcomes(
         results: collect_results(block, &queue, dispositions),
         skipped_indices,
         next_queue,
+    }
+}
+
+#[inline(always)]
+fn set_parent_state(
+    (queue, input): (&mut DeferredQueue, &mut OperationTable),
+    position: Position,
+    state: ParentState,
+) {
+    match (position as usize).checked_sub(queue.ages.len()) {
+        Some(index) => input.set_parent_state(index, state),
+        None => queue.operations.set_parent_state(position as usize, state),
     }
 }
 

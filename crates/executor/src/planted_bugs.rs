@@ -59,6 +59,24 @@ pub(crate) fn is_planted(bug: PlantedBug) -> bool {
     PLANTED_BUG.get() == Some(bug)
 }
 
+/// Returns whether [`inject_staged_account`] may change an account.
+pub(crate) fn is_account_bug_planted() -> bool {
+    use PlantedBug::*;
+    matches!(
+        PLANTED_BUG.get(),
+        Some(
+            FloorIgnoresHeld
+                | CeilingIgnoresHeld
+                | MidnightResetsMonth
+                | MidnightKeepsDay
+                | MonthEndKeepsMonth
+                | NewOffsetResetsUsage
+                | MidnightKeepsCount
+                | BlockResetsCount
+        )
+    )
+}
+
 /// `staged` is `stored` with the limits and the correct usage at the start of a block.
 pub(crate) fn inject_staged_account(stored: &Account, staged: &mut Account) {
     let Account { held, limits, .. } = staged;

@@ -9,7 +9,6 @@
 //! | its number of uncommitted deltas | a varint |
 //! | each [`HeldChange`] | a varint of `entry_index << 2 \| 2`, and postcard |
 //!
-//! Rules before version 5 have neither of the last two, and shift `index_difference` by 1.
 //! A source without demands omits a suffix that has no release. After renewals, the first byte is
 //! also the marker, and the suffix is omitted as well if a renewal in the message implies it.
 
@@ -34,11 +33,11 @@ const SHORT_MARKER: u8 = SUFFIX_MARKER - 1;
 
 const IS_WIDE: u64 = 1;
 const IS_HELD_CHANGE: u64 = 2;
+const FLAG_BIT_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Release {
     pub amount: u128,
-    /// 1 under rules without counts.
     pub count: u32,
 }
 
@@ -88,7 +87,7 @@ pub fn append_releases(
         for releases in unsent[..count].chunk_by(|left, right| left.0 == right.0) {
             let (number, amount) = (releases[0].0, releases.iter().map(get_amount).sum());
             let release = Release { amount, count: releases.len() as u32 };
-            push_release(number - previous_number, release, options.has_counts(), output);
+            push_release(number - previous_number, release, output);
             previous_number = number;
         }
         for ((_, entry_index), change) in &unsent_changes[..change_count] {
@@ -100,32 +99,20 @@ pub fn append_releases(
 }
 
 #[inline(always)]
-fn push_release(
-    index_difference: u32,
-    Release { amount, count }: Release,
-    has_counts: bool,
-    output: &mut Vec<u8>,
-) {
+fn push_release(index_difference: u32, Release { amount, count }: Release, output: &mut Vec<u8>) {
     let high_half = (amount >> 64) as u64;
-    let word = u64::from(index_difference) << get_flag_count(has_counts);
+    let word = u64::from(index_difference) << FLAG_BIT_COUNT;
     push_varint(word | if high_half != 0 { IS_WIDE } else { 0 }, output);
     push_varint(amount as u64, output);
     if high_half != 0 {
         push_varint(high_half, output);
     }
-    if has_counts {
-        push_varint(count.into(), output);
-    }
+    push_varint(count.into(), output);
 }
 
 fn push_held_change(entry_index: u32, change: &HeldChange, output: &mut Vec<u8>) {
-    push_varint(u64::from(entry_index) << get_flag_count(true) | IS_HELD_CHANGE, output);
+    push_varint(u64::from(entry_index) << FLAG_BIT_COUNT | IS_HELD_CHANGE, output);
     encode_into(change, output);
-}
-
-#[inline(always)]
-fn get_flag_count(has_counts: bool) -> u32 {
-    1 + u32::from(has_counts)
 }
 
 /// Calls `visit` with each record in `suffix` and its entry index. Returns whether the source has
@@ -133,15 +120,14 @@ fn get_flag_count(has_counts: bool) -> u32 {
 #[inline]
 pub fn visit_suffix(
     suffix: &[u8],
-    has_counts: bool,
     mut visit: impl FnMut(u32, SuffixRecord) -> Result<(), DecodeError>,
 ) -> Result<bool, DecodeError> {
     let (&has_demands, mut input) = suffix.split_first().ok_or(DecodeError::Truncated)?;
     let mut entry_index = 0u32;
     while !input.is_empty() {
         let word = decode_varint(&mut input)?;
-        let index = (word >> get_flag_count(has_counts)).try_into().unwrap_or(u32::MAX);
-        if has_counts && word & IS_HELD_CHANGE != 0 {
+        let index = (word >> FLAG_BIT_COUNT).try_into().unwrap_or(u32::MAX);
+        if word & IS_HELD_CHANGE != 0 {
             visit(index, SuffixRecord::HeldChange(decode_prefix(&mut input)?))?;
             continue;
         }
@@ -149,7 +135,7 @@ pub fn visit_suffix(
         let low_half = decode_varint(&mut input)?;
         let high_half = if word & IS_WIDE != 0 { decode_varint(&mut input)? } else { 0 };
         let amount = u128::from(high_half) << 64 | u128::from(low_half);
-        let count = decode_count(&mut input, has_counts)?;
+        let count = decode_count(&mut input)?;
         visit(entry_index, SuffixRecord::Release(Release { amount, count }))?;
     }
     Ok(has_demands & 1 != 0)
@@ -159,12 +145,9 @@ pub fn visit_suffix(
 mod tests {
     use super::*;
 
-    fn decode_suffix(
-        suffix: &[u8],
-        has_counts: bool,
-    ) -> Result<(bool, Vec<(u32, SuffixRecord)>), DecodeError> {
+    fn decode_suffix(suffix: &[u8]) -> Result<(bool, Vec<(u32, SuffixRecord)>), DecodeError> {
         let mut records = Vec::new();
-        let has_demands = visit_suffix(suffix, has_counts, |entry_index, record| {
+        let has_demands = visit_suffix(suffix, |entry_index, record| {
             records.push((entry_index, record));
             Ok(())
         })?;
@@ -173,20 +156,17 @@ mod tests {
 
     #[test]
     fn amounts_of_both_widths_round_trip_and_reject_truncation() {
-        for (has_counts, count) in [(false, 1), (true, 1), (true, 300)] {
+        for count in [1, 300] {
             let (mut suffix, mut expected) = (vec![1], Vec::new());
             for (index_difference, entry_index, amount) in
                 [(0, 0, 5), (300, 300, u64::MAX.into()), (1, 301, 7 << 64)]
             {
-                push_release(index_difference, Release { amount, count }, has_counts, &mut suffix);
+                push_release(index_difference, Release { amount, count }, &mut suffix);
                 expected.push((entry_index, SuffixRecord::Release(Release { amount, count })));
             }
-            assert_eq!(decode_suffix(&suffix, has_counts), Ok((true, expected)));
-            assert_eq!(
-                decode_suffix(&suffix[..suffix.len() - 1], has_counts),
-                Err(DecodeError::Truncated)
-            );
-            assert_eq!(decode_suffix(&[0], has_counts), Ok((false, Vec::new())));
+            assert_eq!(decode_suffix(&suffix), Ok((true, expected)));
+            assert_eq!(decode_suffix(&suffix[..suffix.len() - 1]), Err(DecodeError::Truncated));
+            assert_eq!(decode_suffix(&[0]), Ok((false, Vec::new())));
         }
     }
 
@@ -195,10 +175,10 @@ mod tests {
         let release = Release { amount: 5, count: 2 };
         let change = HeldChange { released: u64::MAX, restored: [0, 9] };
         let mut suffix = vec![0];
-        push_release(70, release, true, &mut suffix);
+        push_release(70, release, &mut suffix);
         push_held_change(3, &change, &mut suffix);
         let expected =
             vec![(70, SuffixRecord::Release(release)), (3, SuffixRecord::HeldChange(change))];
-        assert_eq!(decode_suffix(&suffix, true), Ok((false, expected)));
+        assert_eq!(decode_suffix(&suffix), Ok((false, expected)));
     }
 }

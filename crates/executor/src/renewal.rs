@@ -11,16 +11,17 @@
 //! | --- | --- |
 //! | rank | one byte |
 //! | entry index | a varint |
-//! | the smallest delta and `total - smallest`, or 0 and [`WideAmounts`] | as in a demand |
-//! | from rules version 5 on, the number of deltas | a varint |
+//! | the amounts and the number of deltas | as in a demand of several deltas |
 
+use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::varint::{decode_varint, push_varint};
-use mergeledger_protocol::{DecodeError, encode_into};
-use mergeledger_types::{AccountId, AssetId};
+use mergeledger_types::{AccountId, AssetId, MAX_AMOUNT};
 
 use crate::combiner::CombinedDemands;
-use crate::delta::{DemandKind, Side};
-use crate::demand::{ReceivedDemand, ReceivedDemands, WideAmounts, decode_amounts, decode_count};
+use crate::demand::{
+    DemandAmounts, DemandSum, MAX_SUM_BYTES, ReceivedClass, ReceivedDemand, ReceivedDemands,
+    WideAmounts, decode_sum, write_sum,
+};
 use crate::grants::LimitedDemands;
 use crate::inbox::{Inbox, Message};
 use crate::message::{Messages, MessagesBuilder};
@@ -65,10 +66,7 @@ impl RenewedPayments {
             builder.write_record(owner, |output| {
                 output.push(demands.keys[demand_index as usize].class.get_rank().with_tier(tier).0);
                 push_varint(entry_index.into(), output);
-                push_amounts(amounts, output);
-                if options.has_counts() {
-                    push_varint(count.into(), output);
-                }
+                push_sum(amounts, count, output);
             });
         }
         builder.build_messages(options.shard_count)
@@ -108,43 +106,42 @@ impl RenewedPayments {
     }
 }
 
-fn push_amounts(amounts @ [net, gross]: WideAmounts, output: &mut Vec<u8>) {
-    if net == gross && u64::try_from(gross.total).is_ok() {
-        push_varint(gross.smallest as u64, output);
-        push_varint((gross.total - gross.smallest) as u64, output);
+fn push_sum(wide_amounts @ [net, gross]: WideAmounts, count: u32, output: &mut Vec<u8>) {
+    let amounts = if net == gross && gross.total <= MAX_AMOUNT.into() {
+        DemandAmounts { total: gross.total as u64, smallest: gross.smallest as u64 }
     } else {
-        push_varint(0, output);
-        encode_into(&amounts, output);
-    }
+        DemandAmounts::from_wide(gross.total, 0)
+    };
+    let offset = output.len();
+    output.resize(offset + MAX_SUM_BYTES, 0);
+    let end = write_sum(DemandSum { amounts, count }, &[wide_amounts], output, offset);
+    output.truncate(end);
 }
 
 /// Returns the renewals as demands without accounts or assets. Each has a usage in `owner`.
 pub fn decode_renewals<'a>(
     inbox: &'a Inbox,
     owner: &Owner,
-    has_counts: bool,
 ) -> Result<ReceivedDemands<'a>, DecodeError> {
     let mut received = ReceivedDemands::default();
     let order = owner.get_shard_order(ShardSequence::Interleaved);
     for Message { source, padded_bytes, length } in inbox.iter_messages(order) {
         let (mut input, later_length) = (padded_bytes, padded_bytes.len() - length);
         while input.len() > later_length && input[0] < Rank::COUNT {
-            let rank = &mut received.ranks[usize::from(input[0])];
+            let rank = Rank(input[0]);
             input = &input[1..];
             let entry_index = decode_varint(&mut input)?.try_into().unwrap_or(u32::MAX);
-            let amounts = decode_amounts(&mut input, &mut received.wide_amounts)?;
-            let count = decode_count(&mut input, has_counts)?;
-            let (account, asset, side, kind) =
-                (AccountId(0), AssetId(0), Side::Debit, DemandKind::Payment);
-            rank.push(ReceivedDemand {
+            let DemandSum { amounts, count } = decode_sum(&mut input, &mut received.wide_amounts)?;
+            let (account, asset, class) = (AccountId(0), AssetId(0), ReceivedClass::default());
+            received.demands.push(ReceivedDemand {
                 account,
                 amounts,
                 asset,
                 entry_index,
                 count,
                 source,
-                side,
-                kind,
+                rank,
+                class,
             });
         }
         let suffix_length = input.len().checked_sub(later_length).ok_or(DecodeError::Truncated)?;
@@ -153,12 +150,12 @@ pub fn decode_renewals<'a>(
         }
     }
     // In a loop of its own, the cache misses overlap.
-    for demand in received.ranks.iter_mut().flatten() {
+    for demand in &mut received.demands {
         let target = owner.find_target(demand.source, demand.entry_index)?;
         if target.get_usage_index() >= owner.get_usage_count() || target.get_kind().settles_hold() {
             return Err(DecodeError::Malformed("renewal names a demand without a reservation"));
         }
-        (demand.side, demand.kind) = (target.get_side(), target.get_kind());
+        demand.class = target.get_class();
     }
     Ok(received)
 }

@@ -19,6 +19,7 @@ use mergeledger_types::{
 
 use crate::counter_changes::{CounterChange, Counters};
 use crate::effects::Supply;
+use crate::effects::{BalanceChange, apply_balance_changes};
 use crate::hash::HashSeed;
 use crate::holds::HoldReplay;
 use crate::period_recount::{
@@ -385,18 +386,15 @@ impl Target {
         let mut table_changes = Vec::with_capacity(differences.len());
         let mut lookup = state.table.start_lookup(changed_accounts.iter().copied());
         for (position, &id) in changed_accounts.iter().enumerate() {
-            let balance = match lookup.find_account(position, id) {
-                Some(found) => {
-                    table_changes.push((found.index, differences[position]));
-                    &mut found.record.balance
-                }
-                None => pending_differences.entry(id).or_default(),
-            };
-            *balance = balance.wrapping_add(differences[position]);
+            if let Some((account_index, _)) = lookup.find_record(position, id) {
+                table_changes
+                    .push(BalanceChange { account_index, difference: differences[position] });
+            } else {
+                let balance = pending_differences.entry(id).or_default();
+                *balance = balance.wrapping_add(differences[position]);
+            }
         }
-        for (index, difference) in table_changes {
-            state.table.update_checksum(index, difference);
-        }
+        apply_balance_changes(&mut state.table, &table_changes);
         changed_accounts.clear();
         differences.clear();
     }

@@ -7,7 +7,7 @@ use mergeledger_types::{AccountId, OperationTable, Refusal, RefusalReason, Shard
 use serde::de::DeserializeOwned;
 
 use crate::MAX_AGE;
-use crate::combiner::{CombinedDemands, DeltaLink, combine_deltas};
+use crate::combiner::{CombinedDemands, DeltaLink};
 use crate::demand::{AccountOperation, encode_suffix};
 use crate::inbox::Inbox;
 use crate::message::{GrantRecord, Messages, Outbox};
@@ -73,15 +73,19 @@ impl UndecidedPayments {
 
 /// Returns the messages that precede those of step 0 in the block after that of `queue`.
 pub fn encode_deferred_demands(queue: &DeferredQueue, options: ExecutionOptions) -> Outbox {
-    let outbox = Outbox::from_messages(combine_queue(queue, options).1);
+    let outbox = Outbox::from_messages(add_queue(&mut CombinedDemands::default(), queue, options));
     mark_messages(outbox, has_planned_operation(&queue.operations), options.shard_count)
 }
 
-/// Returns the first pass's demands for the payments of `queue`, and their messages.
-fn combine_queue(queue: &DeferredQueue, options: ExecutionOptions) -> (CombinedDemands, Messages) {
+/// Adds the first pass's demands for the payments of `queue`, and returns their messages.
+fn add_queue(
+    demands: &mut CombinedDemands,
+    queue: &DeferredQueue,
+    options: ExecutionOptions,
+) -> Messages {
     let worklist = Worklist { queue, input: &OperationTable::default() };
     let payments = (0..worklist.get_length()).map(|position| (position, Tier::FIRST));
-    combine_deltas(worklist, payments, 2 * queue.operations.get_max_leg_count(), options)
+    demands.add_payments(worklist, payments, 2 * queue.operations.get_max_leg_count(), options)
 }
 
 impl Requester {
@@ -95,7 +99,8 @@ impl Requester {
         let payments = admitted.iter().map(|&position| (position, Tier::FIRST));
         let leg_count =
             worklist.queue.operations.get_max_leg_count() + worklist.input.get_max_leg_count();
-        let (demands, messages) = combine_deltas(worklist, payments, 2 * leg_count, options);
+        let mut demands = CombinedDemands::default();
+        let messages = demands.add_payments(worklist, payments, 2 * leg_count, options);
         let get_operation = |request: &AccountRequest| {
             let item = worklist.get_item(request.position);
             let operation = item.get_other_body().and_then(AccountOperation::from_body);
@@ -113,7 +118,8 @@ impl Requester {
         options: ExecutionOptions,
     ) -> (Messages, CombinedDemands) {
         let payments = undecided.payments.iter().map(|payment| (payment.position, payment.tier));
-        let (demands, messages) = combine_deltas(worklist, payments, undecided.link_count, options);
+        let mut demands = CombinedDemands::default();
+        let messages = demands.add_payments(worklist, payments, undecided.link_count, options);
         self.account_requests = Vec::new();
         (messages, std::mem::replace(&mut self.demands, demands))
     }
@@ -121,7 +127,8 @@ impl Requester {
     /// Adds the payments of `queue` to a first pass that was started without them.
     pub fn prepend_queue(&mut self, queue: &DeferredQueue, options: ExecutionOptions) {
         let queue_length = queue.ages.len() as Position;
-        self.demands.prepend_demands(combine_queue(queue, options).0, queue_length, options);
+        self.demands.links.iter_mut().for_each(|link| link.position += queue_length);
+        add_queue(&mut self.demands, queue, options);
         self.account_requests.iter_mut().for_each(|request| request.position += queue_length);
     }
 
@@ -168,13 +175,18 @@ impl Requester {
 
     /// Returns the links of each payment with a demand index for which `is_marked` holds.
     pub fn collect_marked_payments(&self, is_marked: impl Fn(u32) -> bool) -> Vec<Range<u32>> {
-        let (links, mut payments, mut end) = (&self.demands.links, Vec::new(), 0);
         let is_marked = |link: &DeltaLink| is_marked(link.demand_index);
-        while let Some(index) = links[end..].iter().position(is_marked).map(|index| end + index) {
-            let is_same_payment = |link: &&DeltaLink| link.position == links[index].position;
-            let earlier_count = links[..index].iter().rev().take_while(is_same_payment).count();
-            end = index + links[index..].iter().take_while(is_same_payment).count();
-            payments.push((index - earlier_count) as u32..end as u32);
+        let mut payments = Vec::new();
+        for range in self.demands.iter_link_ranges() {
+            let (links, mut end) = (&self.demands.links[..range.end], range.start);
+            while let Some(index) = links[end..].iter().position(is_marked).map(|index| end + index)
+            {
+                let is_same_payment = |link: &&DeltaLink| link.position == links[index].position;
+                let earlier_count =
+                    links[end..index].iter().rev().take_while(is_same_payment).count();
+                end = index + links[index..].iter().take_while(is_same_payment).count();
+                payments.push((index - earlier_count) as u32..end as u32);
+            }
         }
         payments
     }

@@ -37,7 +37,7 @@ impl LedgerState {
             state.account_count -= created_accounts.get_account_count();
             let hold_changes = received.decisions.settlements.hold_changes.iter();
             let inverse_changes = Vec::from_iter(hold_changes.map(|change| change.to_inverse()));
-            state.holds.validate_changes(&inverse_changes)?;
+            state.holds.validate_changes(&inverse_changes, seed)?;
             state.holds.apply_changes(&inverse_changes);
             for (asset, change) in received.decisions.supply_changes {
                 state.supply.entry(asset).or_default().subtract_supply(change);

@@ -68,7 +68,6 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     let StepInput { step, options, inbox, table, owner, settlement_round, .. } = input;
     // Most markers start a message, which saves decoding the demands twice.
     if step == 0
-        && options.has_counts()
         && inbox.has_prefix(SETTLEMENT_MARKER)
         && let Some(outbox) = settlement_round.start_round(inbox)
     {
@@ -76,9 +75,9 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
     }
     let is_renewal = step > 0 && options.has_renewals();
     let received = if is_renewal {
-        decode_renewals(inbox, owner, options.has_counts())?
+        decode_renewals(inbox, owner)?
     } else {
-        owner.decode_demands(inbox, ShardSequence::Interleaved, options.has_counts())?
+        owner.decode_demands(inbox, ShardSequence::Interleaved)?
     };
     let mut records = MessagesBuilder::default();
     if step == 0 {
@@ -90,7 +89,7 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
         for (source, refusal) in owner.apply_account_operations::<Grant>(table, &received)? {
             records.push_record(source, &refusal);
         }
-    } else if !apply_releases(owner, &received, options)? {
+    } else if !apply_releases(owner, &received)? {
         return check_divided_accounts(owner, table).map(|()| None);
     } else if step / ROUND_COUNT == options.max_pass_count {
         let expected = 0..options.max_pass_count;
@@ -107,15 +106,11 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 }
 
 /// Returns whether any shard has demands, which is equal on all shards.
-fn apply_releases(
-    owner: &mut Owner,
-    received: &ReceivedDemands,
-    options: ExecutionOptions,
-) -> Result<bool, DecodeError> {
-    let (mut releases, mut has_demands) = (Vec::new(), received.get_demand_count() > 0);
+fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool, DecodeError> {
+    let (mut releases, mut has_demands) = (Vec::new(), !received.demands.is_empty());
     releases.reserve(received.suffixes.iter().map(|suffix| suffix.1.len() / 2).sum());
     for &(source, suffix) in &received.suffixes {
-        has_demands |= visit_suffix(suffix, options.has_counts(), |entry_index, record| {
+        has_demands |= visit_suffix(suffix, |entry_index, record| {
             match record {
                 SuffixRecord::Release(release) => {
                     releases.push((owner.prefetch_entry(source, entry_index)?, release))

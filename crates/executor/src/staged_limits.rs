@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{Account, Limits, PeriodUsage};
+use mergeledger_types::{Account, Limits};
 
 use crate::cap_window::CapWindow;
-use crate::table::{AccountIndex, FoundAccount};
+use crate::table::{AccountIndex, BasicAccount};
 
 const FILTER_WORD_COUNT: usize = 32;
 
@@ -57,35 +57,7 @@ impl StagedLimits {
     /// per-block caps become what the window has left of them.
     #[inline(always)]
     pub fn stage_account(&self, index: AccountIndex, account: Account) -> Account {
-        let update = self.may_have_update(index).then(|| self.updates.get(&index));
-        self.apply_update(index, account, update.flatten())
-    }
-
-    /// Calls `visit` with the table's period usage and the staged account.
-    #[inline(always)]
-    pub fn visit_account<T>(
-        &self,
-        found: &FoundAccount,
-        visit: impl FnOnce(PeriodUsage, Account) -> T,
-    ) -> T {
-        // With `visit` inlined twice, the compiler removes the other period caps from the common case.
-        if !self.may_have_update(found.index)
-            && let Some(stored) = found.find_daily_debit_account()
-        {
-            visit(stored.period_usage, self.apply_update(found.index, stored, None))
-        } else {
-            let stored = found.to_account();
-            visit(stored.period_usage, self.stage_account(found.index, stored))
-        }
-    }
-
-    #[inline(always)]
-    fn apply_update(
-        &self,
-        index: AccountIndex,
-        account: Account,
-        update: Option<&Limits>,
-    ) -> Account {
+        let update = self.may_have_update(index).then(|| self.updates.get(&index)).flatten();
         let (periods, usage) = (account.limits.periods, account.period_usage);
         let mut staged = if let Some(&limits) = update {
             let period_usage =
@@ -100,6 +72,21 @@ impl StagedLimits {
             window.subtract_usage(index, &mut staged.limits);
         }
         staged
+    }
+
+    /// Takes the table's view of an account. Returns it as of the start of the block, unless the block may
+    /// update its limits.
+    #[inline(always)]
+    pub fn stage_basic_account(
+        &self,
+        index: AccountIndex,
+        account: BasicAccount,
+    ) -> Option<BasicAccount> {
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted_bugs::is_account_bug_planted() {
+            return None;
+        }
+        (!self.may_have_update(index)).then(|| account.advance_time(self.timestamp_micros))
     }
 
     pub fn list_updated_indices(&self) -> Vec<AccountIndex> {

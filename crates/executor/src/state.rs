@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::MAX_AGE;
 use crate::cap_window::CapWindow;
+use crate::checkpoint::CheckpointEncoder;
 use crate::effects::{CAP_WINDOW_FLAG, SupplyByAsset, decode_format, encode_format};
 use crate::hash::HashSeed;
 use crate::holds::HoldTable;
@@ -71,6 +72,15 @@ impl LedgerState {
     }
 
     pub fn encode_checkpoint(&self) -> Vec<u8> {
+        let mut encoder = CheckpointEncoder::new(self, Vec::new());
+        while encoder.copy_page(&self.table, [].iter()) {
+            encoder.encode_page();
+        }
+        encoder.finish_checkpoint()
+    }
+
+    /// Appends what precedes the accounts in a checkpoint.
+    pub fn encode_header(&self, output: &mut Vec<u8>) {
         let header = Header {
             shard: self.shard,
             shard_count: self.shard_count,
@@ -80,20 +90,11 @@ impl LedgerState {
             deferred_ages: self.queue.ages.clone(),
             deferred_operations: self.queue.operations.iter_operations().collect(),
         };
-        let mut output = Vec::with_capacity(self.account_count as usize * 16);
         let window_flag = self.cap_window.as_ref().map_or(0, |_| CAP_WINDOW_FLAG);
-        encode_into(&(encode_format(self.may_have_deferrals) | window_flag, header), &mut output);
+        encode_into(&(encode_format(self.may_have_deferrals) | window_flag, header), output);
         if let Some(window) = &self.cap_window {
-            encode_into(window, &mut output);
+            encode_into(window, output);
         }
-        self.table.encode_accounts(0..self.account_count, &mut output);
-        if self.table.has_periods(self.account_count) {
-            encode_into(&self.timestamp_micros, &mut output);
-        }
-        if self.holds.get_hold_count() > 0 {
-            self.holds.encode_holds(&mut output);
-        }
-        output
     }
 
     pub fn decode_checkpoint(

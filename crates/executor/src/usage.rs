@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use mergeledger_types::Account;
 
 use crate::delta::{DemandKind, Limit, Side};
+use crate::demand::{ReceivedClass, ReceivedDemand};
+use crate::release::Release;
 use crate::release::held_changes::HeldChange;
-use crate::table::AccountIndex;
+use crate::table::{AccountIndex, prefetch_value};
 
 /// Exceeds every sum of a block's demands.
 const ABSENT_CAP: i128 = i128::MAX / 2;
@@ -25,7 +27,7 @@ pub struct Usage {
 #[derive(Default)]
 pub struct LargeAmounts(BTreeMap<(AccountIndex, Side), u128>);
 
-/// The rest of an account's usage. Only a count limit, a refund, a hold or a sweep needs one.
+/// The rest of an account's usage. Only period limits, refunds, holds and sweeps need one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct UsageExtension {
     /// By side, the part of the gross amount that counts for no period.
@@ -37,7 +39,7 @@ pub struct UsageExtension {
     pub captured_amount: u128,
     /// The sum of the deltas of [`DemandKind::Offset`].
     pub offset_amount: u128,
-    /// The deltas that count for periods, on each side that has a count limit.
+    /// By side, the deltas that count for periods. `None` unless [`UsageExtensions::is_counting`].
     pub counts: [Option<u64>; 2],
     pub held_change: HeldChange,
 }
@@ -50,60 +52,191 @@ pub struct UsedAmounts {
     pub extension: UsageExtension,
 }
 
+/// The short form of a [`UsageExtension`], which has what most accounts of a wallet ledger need.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(32))]
+struct BasicExtension {
+    placed_amount: u64,
+    captured_amount: u64,
+    counts: [u32; 2],
+    /// 0, or 1 + the index of the long form. The extension is the sum of both forms.
+    number: u32,
+}
+
+/// The fields of an extension that affect a basic account.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NarrowExtension {
+    pub placed_amount: u64,
+    pub captured_amount: u64,
+    pub released_amount: u64,
+    /// The part of `released_amount` that the day's debits count.
+    pub restored_amount: u64,
+    /// The part of the gross debits that counts for no period.
+    pub exempt_amount: u64,
+    pub debit_count: u32,
+}
+
 /// The extensions of an owner's usages.
 #[derive(Default)]
 pub struct UsageExtensions {
-    /// By usage index: 0, or 1 + an index into `extensions`.
-    numbers: Vec<u32>,
-    extensions: Vec<UsageExtension>,
+    /// By usage index. It is empty in a block of plain payments.
+    basic: Vec<BasicExtension>,
+    long_forms: Vec<UsageExtension>,
+    is_counting: bool,
 }
 
 impl UsageExtensions {
+    pub fn is_empty(&self) -> bool {
+        self.basic.is_empty()
+    }
+
+    /// Returns whether the extensions cover all reservations. Otherwise those have only plain payments,
+    /// and no count limit.
     #[inline(always)]
-    pub fn find_extension(&self, usage_index: usize) -> Option<&UsageExtension> {
-        Some(&self.extensions[self.numbers.get(usage_index)?.checked_sub(1)? as usize])
+    pub fn is_counting(&self) -> bool {
+        self.is_counting
+    }
+
+    /// Must precede the reservations of each pass, if it precedes any.
+    pub fn start_counting(&mut self, usage_count: usize) {
+        // Sweeps and updates add usages later.
+        self.basic.reserve_exact(usage_count + usage_count / 8 - self.basic.len());
+        self.basic.resize(usage_count, BasicExtension::default());
+        self.long_forms.reserve(usage_count / 5);
+        self.is_counting = true;
     }
 
     #[inline(always)]
-    pub fn find_extension_mut(&mut self, usage_index: usize) -> Option<&mut UsageExtension> {
-        Some(&mut self.extensions[self.numbers.get(usage_index)?.checked_sub(1)? as usize])
+    fn get_basic(&self, usage_index: usize) -> BasicExtension {
+        self.basic.get(usage_index).copied().unwrap_or_default()
     }
 
-    /// Avoids all reallocations for the first `usage_count` usages.
-    pub fn reserve_extensions(&mut self, usage_count: usize) {
-        self.numbers.resize(usage_count.max(self.numbers.len()), 0);
-        self.extensions.reserve(usage_count.saturating_sub(self.extensions.len()));
+    /// Returns `None` if a field does not fit.
+    #[inline(always)]
+    pub fn find_narrow(&self, usage_index: usize) -> Option<NarrowExtension> {
+        let BasicExtension { placed_amount, captured_amount, counts: [debit_count, _], number } =
+            self.get_basic(usage_index);
+        let basic =
+            NarrowExtension { placed_amount, captured_amount, debit_count, ..Default::default() };
+        let Some(index) = number.checked_sub(1) else { return Some(basic) };
+        let long_form = &self.long_forms[index as usize];
+        let add_amounts = |narrow: u64, wide: u128| narrow.checked_add(wide.try_into().ok()?);
+        Some(NarrowExtension {
+            placed_amount: add_amounts(placed_amount, long_form.placed_amount)?,
+            captured_amount: add_amounts(captured_amount, long_form.captured_amount)?,
+            released_amount: long_form.held_change.released,
+            restored_amount: long_form.held_change.restored[0],
+            exempt_amount: long_form.exempt_amounts[0].try_into().ok()?,
+            debit_count: debit_count
+                .checked_add(long_form.counts[0].unwrap_or(0).try_into().ok()?)?,
+        })
     }
 
-    pub fn get_capacity(&self) -> usize {
-        self.extensions.capacity()
+    /// Loads them in order, which costs less than the later loads in the order of the table.
+    pub fn load_long_forms(&self) {
+        let load_words = |it: &UsageExtension| {
+            it.placed_amount as u64 ^ it.exempt_amounts[0] as u64 ^ it.held_change.released
+        };
+        std::hint::black_box(self.long_forms.iter().map(load_words).fold(0, u64::wrapping_add));
     }
 
     #[inline(always)]
+    pub fn prefetch_basic(&self, usage_index: usize) {
+        self.basic.get(usage_index).into_iter().for_each(prefetch_value);
+    }
+
+    /// Returns `None`, and changes nothing, if `demand` needs the long form.
+    #[inline(always)]
+    pub fn add_to_basic(&mut self, usage_index: usize, demand: &ReceivedDemand) -> Option<()> {
+        let (basic, kind) = (&mut self.basic[usage_index], demand.get_kind());
+        let add_total =
+            |sum: u64| Some(sum.saturating_add(demand.amounts.total)).filter(|&it| it < u64::MAX);
+        let count = basic.counts[demand.get_side() as usize].checked_add(demand.count)?;
+        if kind == DemandKind::Capture {
+            return add_total(basic.captured_amount).map(|sum| basic.captured_amount = sum);
+        } else if kind == DemandKind::Hold {
+            basic.placed_amount = add_total(basic.placed_amount)?;
+        } else if kind != DemandKind::Payment {
+            return None;
+        }
+        basic.counts[demand.get_side() as usize] = count;
+        Some(())
+    }
+
+    /// Takes back the deltas of `release`. Returns [`UsageExtension::sum_gross_parts`] of their side, or
+    /// `None` if they were not reserved.
+    #[inline]
+    pub fn subtract_deltas(
+        &mut self,
+        usage_index: usize,
+        class: ReceivedClass,
+        Release { amount, count }: Release,
+    ) -> Option<u128> {
+        let (kind, side) = (class.get_kind(), class.get_side());
+        if !self.is_counting {
+            return Some(0);
+        } else if let basic @ BasicExtension { number: 0, .. } = &mut self.basic[usage_index]
+            && kind == DemandKind::Payment
+        {
+            basic.counts[side as usize] = basic.counts[side as usize].checked_sub(count)?;
+            return Some(if side == Side::Debit { basic.placed_amount.into() } else { 0 });
+        }
+        let extension = self.get_or_insert_extension(usage_index);
+        extension.subtract_deltas(kind, side, amount, count)?;
+        Some(extension.sum_gross_parts(side))
+    }
+
+    #[inline]
+    pub fn get_extension(&self, usage_index: usize) -> UsageExtension {
+        let basic = self.get_basic(usage_index);
+        let mut extension = match basic.number.checked_sub(1) {
+            Some(index) => self.long_forms[index as usize],
+            None => UsageExtension::new(self.is_counting),
+        };
+        extension.add_basic(basic);
+        extension
+    }
+
+    /// Moves the short form into the long one.
     pub fn get_or_insert_extension(&mut self, usage_index: usize) -> &mut UsageExtension {
-        if usage_index >= self.numbers.len() {
-            std::hint::cold_path();
-            self.numbers.resize((usage_index + 1).next_power_of_two(), 0);
+        self.basic.resize(self.basic.len().max(usage_index + 1), BasicExtension::default());
+        let basic = &mut self.basic[usage_index];
+        if basic.number == 0 {
+            self.long_forms.push(UsageExtension::new(self.is_counting));
+            basic.number = self.long_forms.len() as u32;
         }
-        let number = &mut self.numbers[usage_index];
-        if *number == 0 {
-            self.extensions.push(UsageExtension::EMPTY);
-            *number = self.extensions.len() as u32;
-        }
-        &mut self.extensions[*number as usize - 1]
+        let extension = &mut self.long_forms[basic.number as usize - 1];
+        let empty = BasicExtension { number: basic.number, ..BasicExtension::default() };
+        extension.add_basic(std::mem::replace(basic, empty));
+        extension
     }
 }
 
 impl UsageExtension {
-    pub const EMPTY: Self = Self {
-        exempt_amounts: [0; 2],
-        swept_amounts: [0; 2],
-        placed_amount: 0,
-        captured_amount: 0,
-        offset_amount: 0,
-        counts: [None; 2],
-        held_change: HeldChange { released: 0, restored: [0; 2] },
-    };
+    #[inline(always)]
+    fn new(is_counting: bool) -> Self {
+        Self { counts: [is_counting.then_some(0); 2], ..Self::default() }
+    }
+
+    #[inline(always)]
+    fn add_basic(&mut self, basic: BasicExtension) {
+        self.placed_amount += u128::from(basic.placed_amount);
+        self.captured_amount += u128::from(basic.captured_amount);
+        for (sum, count) in self.counts.iter_mut().zip(basic.counts) {
+            *sum = sum.map(|sum| sum + u64::from(count));
+        }
+    }
+
+    /// Reserves `count` deltas of the gross `amount`.
+    pub fn add_deltas(&mut self, kind: DemandKind, side: Side, amount: u128, count: u32) {
+        if let Some(sum) = self.find_amount_mut(kind, side) {
+            *sum += amount;
+        }
+        if let Some(sum) = self.counts[side as usize].as_mut().filter(|_| kind.counts_for_periods())
+        {
+            *sum += u64::from(count);
+        }
+    }
 
     /// Returns the amount that deltas of `kind` add to, besides the gross amount.
     #[inline(always)]

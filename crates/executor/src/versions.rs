@@ -56,32 +56,55 @@ impl BeforeImage {
         )
     }
 
-    /// Undoes the block in `accounts`, which are consecutive from `first_index`.
-    fn undo_block(
+    /// Calls `visit` with each change of the accounts at `indices`, and the function that undoes it.
+    #[inline(always)]
+    fn visit_changes(
         &self,
         (balance_columns, counter_columns): &(BalanceColumns, CounterColumns),
-        first_index: AccountIndex,
-        accounts: &mut [Account],
+        Range { start, end }: Range<AccountIndex>,
+        mut visit: impl FnMut(AccountIndex, &dyn Fn(&mut Account)),
     ) {
-        for change in balance_columns.iter_changes_from(first_index) {
-            let Some(account) = accounts.get_mut((change.account_index - first_index) as usize)
-            else {
-                break;
-            };
-            account.balance = account.balance.wrapping_sub(change.difference);
+        let balance_changes = balance_columns.iter_changes_from(start);
+        for change in balance_changes.take_while(|change| change.account_index < end) {
+            visit(change.account_index, &|it| {
+                it.balance = it.balance.wrapping_sub(change.difference)
+            });
         }
-        for change in counter_columns.iter_changes_from(first_index) {
-            let position = (change.account_index - first_index) as usize;
-            let Some(account) = accounts.get_mut(position) else { break };
-            Counters { held: account.held, period_usage: account.period_usage } =
-                change.to_inverse().apply_to_counters(&Counters::from(&*account));
+        for change in counter_columns.iter_changes(start..end) {
+            visit(change.account_index, &|account| {
+                Counters { held: account.held, period_usage: account.period_usage } =
+                    change.to_inverse().apply_to_counters(&Counters::from(&*account));
+            });
         }
-        let first_entry = self.previous_limits.partition_point(|entry| entry.0 < first_index);
-        for &(index, limits) in &self.previous_limits[first_entry..] {
-            let Some(account) = accounts.get_mut((index - first_index) as usize) else { break };
-            account.limits = limits;
+        let first_entry = self.previous_limits.partition_point(|entry| entry.0 < start);
+        for &(index, limits) in
+            self.previous_limits[first_entry..].iter().take_while(|it| it.0 < end)
+        {
+            visit(index, &|account| account.limits = limits);
         }
     }
+}
+
+/// Returns those of the accounts at `indices` that `later_images` change, as they were before those
+/// blocks, by ascending index.
+pub fn list_earlier_accounts<'a>(
+    table: &AccountTable,
+    later_images: impl DoubleEndedIterator<Item = &'a BeforeImage>,
+    indices: Range<AccountIndex>,
+) -> Vec<(AccountIndex, Account)> {
+    // By account: 0, or 1 + an index into `accounts`.
+    let (mut numbers, mut accounts) = (vec![0u32; indices.len()], Vec::new());
+    for image in later_images.rev() {
+        image.visit_changes(&image.decode_columns(), indices.clone(), |index, undo_change| {
+            let number = &mut numbers[(index - indices.start) as usize];
+            if *number == 0 {
+                accounts.push((index, table.get_account(index)));
+                *number = accounts.len() as u32;
+            }
+            undo_change(&mut accounts[*number as usize - 1].1);
+        });
+    }
+    numbers.iter().filter_map(|number| Some(accounts[number.checked_sub(1)? as usize])).collect()
 }
 
 /// A shard's state as of one block.
@@ -116,8 +139,10 @@ impl Snapshot<'_> {
         for image in self.later_images.clone().rev() {
             let columns = image.decode_columns();
             for (&index, account) in indices.iter().zip(&mut accounts) {
-                if let Some(index) = index {
-                    image.undo_block(&columns, index, account.as_mut_slice());
+                if let (Some(index), Some(account)) = (index, account) {
+                    image.visit_changes(&columns, index..index + 1, |_, undo_change| {
+                        undo_change(account)
+                    });
                 }
             }
         }
@@ -146,7 +171,9 @@ impl Snapshot<'_> {
             indices.clone().map(|index| self.table.get_account(index)).collect();
         self.table.verify_accounts(indices.clone());
         for image in self.later_images.clone().rev() {
-            image.undo_block(&image.decode_columns(), indices.start, &mut accounts);
+            image.visit_changes(&image.decode_columns(), indices.clone(), |index, undo_change| {
+                undo_change(&mut accounts[(index - indices.start) as usize])
+            });
         }
         accounts.iter_mut().for_each(|account| self.reset_ended_periods(account));
         accounts

@@ -3,7 +3,7 @@
 use mergeledger_types::{Body, BodyView, OperationRow, OperationTable, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::table::prefetch_lines;
+use crate::table::{prefetch_lines, prefetch_value};
 
 /// An index into the deferred queue followed by the block's input.
 pub type Position = u32;
@@ -89,19 +89,22 @@ impl<'a> Worklist<'a> {
         WorkItem { table, row: &table.get_rows()[index], age }
     }
 
-    /// Overlaps the cache misses of reading the bodies at `positions` that are no transfers. Returns
-    /// the number of settlements.
-    pub fn prefetch_bodies(self, positions: impl Iterator<Item = Position> + Clone) -> usize {
-        let bodies = positions.filter_map(|position| self.get_item(position).get_other_body());
-        bodies.clone().for_each(prefetch_lines);
-        let mut settlement_count = 0;
-        for body in bodies {
-            if let Body::Settlement(settlement) = body {
-                prefetch_lines(&**settlement);
-                settlement_count += 1;
-            }
+    /// Overlaps the cache misses of reading the bodies at a list of positions that are no transfers. A loop
+    /// calls it with each `index` of the list. `get_position` returns `None` after the list.
+    #[inline(always)]
+    pub fn prefetch_later_bodies(
+        self,
+        index: usize,
+        get_position: impl Fn(usize) -> Option<Position>,
+    ) {
+        const DISTANCE: usize = 6;
+        let find_item = |distance| Some(self.get_item(get_position(index + distance)?));
+        let find_body = |distance| find_item(distance)?.get_other_body();
+        find_item(3 * DISTANCE).into_iter().for_each(|item| prefetch_value(item.row));
+        find_body(2 * DISTANCE).into_iter().for_each(prefetch_lines);
+        if let Some(Body::Settlement(settlement)) = find_body(DISTANCE) {
+            prefetch_lines(&**settlement);
         }
-        settlement_count
     }
 
     /// Returns the table that holds `position`, and the index in it.

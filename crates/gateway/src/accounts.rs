@@ -1,8 +1,6 @@
 //! The routes under `/v1/accounts`, and `/v1/assets`.
 
 use axum::Json;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Extension, Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use mergeledger_client::Consistency;
@@ -15,11 +13,12 @@ use mergeledger_types::AccountId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::body::RequestText;
+use crate::body_budget::PoolKind;
 use crate::limits::MAX_READ_ACCOUNT_COUNT;
 use crate::openapi::{LookupProblems, NewAccountRequest, WriteProblems};
 use crate::reads::{ReadConsistency, ReadParameters};
-use crate::submission::{IdempotencyKey, SubmitResponse, submit_operation};
+use crate::request::ApiRequest;
+use crate::submission::{SubmitResponse, submit_operation};
 use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
@@ -38,13 +37,15 @@ use crate::{SharedGateway, problem::Problem};
         WriteProblems
     )
 )]
-pub(crate) async fn create_account(
-    Extension(caller): Extension<Caller>,
-    key: IdempotencyKey,
-    request: RequestText,
-) -> SubmitResponse {
-    let body = parse_new_account(&request.text)?;
-    submit_operation(&caller, key.require_key("be taken for another caller's request")?, body).await
+pub(crate) async fn create_account(mut request: ApiRequest) -> SubmitResponse {
+    let (key, body) = (request.take_key()?, request.read_text(PoolKind::Single).await?);
+    let account = parse_new_account(&body.text)?;
+    submit_operation(
+        &request.caller,
+        key.require_key("be taken for another caller's request")?,
+        account,
+    )
+    .await
 }
 
 /// Change an account's limits or freezes
@@ -62,14 +63,10 @@ pub(crate) async fn create_account(
     request_body = AccountPatch,
     responses((status = OK, description = "Committed", body = ResultResponse), WriteProblems)
 )]
-pub(crate) async fn update_account(
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
-    key: IdempotencyKey,
-    request: RequestText,
-) -> SubmitResponse {
-    let body = parse_account_patch(&request.text, parse_account_field("id", &path?)?)?;
-    submit_operation(&caller, key.require_key("undo a later change")?, body).await
+pub(crate) async fn update_account(mut request: ApiRequest) -> SubmitResponse {
+    let (key, body) = (request.take_key()?, request.read_text(PoolKind::Single).await?);
+    let patch = parse_account_patch(&body.text, parse_path_account(&request)?)?;
+    submit_operation(&request.caller, key.require_key("undo a later change")?, patch).await
 }
 
 /// Get an account
@@ -80,14 +77,11 @@ pub(crate) async fn update_account(
     params(("id" = String, Path), ReadParameters),
     responses((status = OK, description = "The account", body = AccountResponse), LookupProblems)
 )]
-pub(crate) async fn get_account(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
-    ReadConsistency(consistency): ReadConsistency,
-) -> Result<Json<AccountResponse>, Problem> {
-    let id = parse_account_field("id", &path?)?;
-    read_account(&gateway, &caller, id, consistency).await.map(Json)
+pub(crate) async fn get_account(request: ApiRequest) -> Result<Response, Problem> {
+    let ReadConsistency(consistency) = request.read_consistency().await?;
+    let id = parse_path_account(&request)?;
+    let account = read_account(&request.gateway, &request.caller, id, consistency).await?;
+    request.gateway.budgets.lists.create_json_response(account.encode_json())
 }
 
 pub(crate) async fn read_account(
@@ -124,13 +118,10 @@ pub(crate) struct ListParameters {
     params(ListParameters, ReadParameters),
     responses((status = OK, description = "The accounts", body = AccountListResponse), LookupProblems)
 )]
-pub(crate) async fn list_accounts(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    query: Result<Query<ListParameters>, QueryRejection>,
-    ReadConsistency(consistency): ReadConsistency,
-) -> Result<Response, Problem> {
-    let query = query?;
+pub(crate) async fn list_accounts(request: ApiRequest) -> Result<Response, Problem> {
+    let ApiRequest { gateway, caller, .. } = &request;
+    let ReadConsistency(consistency) = request.read_consistency().await?;
+    let query: ListParameters = request.parse_query()?;
     if query.ids.split(',').count() > MAX_READ_ACCOUNT_COUNT {
         return Err(Problem::from_exceeded_limit(MAX_READ_ACCOUNT_COUNT, "account IDs"));
     }
@@ -139,7 +130,7 @@ pub(crate) async fn list_accounts(
     let mut answer = gateway.client.read_accounts(&ids, consistency).await?;
     caller.hide_accounts(&ids, &mut answer.accounts);
     let list = AccountListResponse::new(&ids, &answer.accounts, answer.block);
-    gateway.list_budget.create_json_response(list.encode_json().into())
+    gateway.budgets.lists.create_json_response(list.encode_json())
 }
 
 #[derive(Serialize, ToSchema)]
@@ -154,13 +145,15 @@ pub(crate) struct AssetListResponse {
     tag = "accounts",
     responses((status = OK, description = "The assets", body = AssetListResponse), LookupProblems)
 )]
-pub(crate) async fn list_assets(
-    State(gateway): State<SharedGateway>,
-) -> Result<Json<AssetListResponse>, Problem> {
-    let config = gateway.client.get_current_config().await?;
+pub(crate) async fn list_assets(request: ApiRequest) -> Result<Json<AssetListResponse>, Problem> {
+    let config = request.gateway.client.get_current_config().await?;
     Ok(Json(AssetListResponse { assets: config.assets.iter().map(AssetResponse::from).collect() }))
 }
 
-pub(crate) fn parse_account_field(field: &str, text: &str) -> Result<AccountId, FieldError> {
+pub(crate) fn parse_path_account(request: &ApiRequest) -> Result<AccountId, Problem> {
+    Ok(parse_account_field("id", &request.decode_path_id()?)?)
+}
+
+fn parse_account_field(field: &str, text: &str) -> Result<AccountId, FieldError> {
     parse_account_id(text).map_err(|message| FieldError::new(field, message))
 }

@@ -1,14 +1,14 @@
 //! The route `/v1/audit-log`.
 
 use axum::Json;
-use axum::extract::{Extension, Query, rejection::QueryRejection};
 use mergeledger_schema::response::AuditEventResponse;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::authentication::create_denial_problem;
 use crate::openapi::LookupProblems;
-use crate::{problem::Problem, token_cache::Caller};
+use crate::problem::Problem;
+use crate::request::ApiRequest;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -33,12 +33,11 @@ pub(crate) struct AuditLogResponse {
     params(AuditLogParameters),
     responses((status = OK, description = "One page", body = AuditLogResponse), LookupProblems)
 )]
-pub(crate) async fn read_audit_log(
-    Extension(caller): Extension<Caller>,
-    query: Result<Query<AuditLogParameters>, QueryRejection>,
-) -> Result<Json<AuditLogResponse>, Problem> {
+pub(crate) async fn read_audit_log(request: ApiRequest) -> Result<Json<AuditLogResponse>, Problem> {
+    let caller = &request.caller;
     let permission = caller.get_scope().check_all_accounts();
     permission.map_err(|denial| create_denial_problem("the audit log", denial))?;
-    let events = AuditEventResponse::read_page(&caller.client, query?.first_index.unwrap_or(0));
+    let AuditLogParameters { first_index } = request.parse_query()?;
+    let events = AuditEventResponse::read_page(&caller.client, first_index.unwrap_or(0));
     Ok(Json(AuditLogResponse { events: events.await? }))
 }

@@ -1,95 +1,103 @@
 //! Maps a bearer token to a scope.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
 use mergeledger_types::{Action, Actions, AuthenticationHook, Denial, Scope};
 
 use crate::body::discard_body;
-use crate::lookups::is_read_request;
+use crate::metrics::ThreadMetrics;
+use crate::overload::ReadShedder;
 use crate::problem::Problem;
-use crate::query_parameters::QueryParameters;
-use crate::tasks::detach_write;
+use crate::request::{ApiRequest, count_uri_bytes};
+use crate::routes::{Route, RouteKind};
+use crate::tasks::DetachableWrite;
 use crate::token_cache::{Caller, TokenCache};
 use crate::{SharedGateway, token::hash_secret};
 
-pub(crate) struct RequestChecks {
-    pub gateway: SharedGateway,
-    pub parameters: QueryParameters,
-}
-
-/// Rejects the request, or runs it with its [`Caller`] as an extension. It is the only middleware,
-/// because each one clones and boxes all that it wraps for every request.
-pub(crate) async fn admit_request(
-    State(checks): State<Arc<RequestChecks>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let RequestChecks { gateway, parameters } = &*checks;
-    let is_read = is_read_request(&request);
-    let caller = find_caller(&gateway.tokens, request.headers()).await;
+/// Rejects the request, or starts its handler.
+pub(crate) fn admit_request(
+    gateway: &SharedGateway,
+    metrics: &ThreadMetrics,
+    shedder: &ReadShedder,
+    caller: Result<Arc<Caller>, Problem>,
+    (route, id_range): (&Route, Range<usize>),
+    request: Request,
+    hook: AuthenticationHook,
+) -> impl Future<Output = Response> + use<> {
+    let (gateway, is_read) = (Arc::clone(gateway), route.kind != RouteKind::Write);
     // A token that may only read cannot occupy the memory for the bodies of writes.
     let caller =
         caller.and_then(|caller| check_method(caller.get_scope(), is_read).map(|()| caller));
-    let result = caller.as_ref().map_or_else(Problem::get_code, |_| "accepted");
-    gateway.metrics.record_authentication(result);
-    if let (Ok(_), Some(AuthenticationHook(record_use))) = (&caller, request.extensions().get()) {
-        record_use();
-    }
+    metrics.record_authentication(caller.as_ref().map_or_else(Problem::get_code, |_| "accepted"));
     let admission = caller.and_then(|caller| {
-        parameters.check_request(&request)?;
-        let permit = is_read.then(|| gateway.body_budgets.admit_read(caller.secret_hash));
-        Ok((caller, permit.transpose()?))
+        hook.record_authentication();
+        route.check_query(request.uri())?;
+        if route.kind == RouteKind::Read && gateway.tokens.has_pending_writes() {
+            shedder.admit_read(caller.secret_hash)?;
+        }
+        let permit = is_read.then(|| caller.budget.admit_read(count_uri_bytes(request.uri())));
+        Ok((permit.transpose()?, caller))
     });
-    match admission {
-        Ok((caller, _read_permit)) => {
-            let secret_hash = caller.secret_hash;
-            request.extensions_mut().insert(caller);
-            if is_read {
-                run_read(&gateway.tokens, secret_hash, next.run(request)).await
-            } else {
-                run_write(&gateway.tokens, detach_write(request, next)).await
-            }
+    let handler = match admission {
+        Ok((read_permit, caller)) => {
+            let request =
+                ApiRequest::new(Arc::clone(&gateway), Arc::clone(&caller), request, id_range);
+            Ok(((route.handler)(request), caller, read_permit))
         }
         Err(problem) => {
             discard_body(request);
-            problem.into_response()
+            Err(problem)
         }
+    };
+    async move {
+        let (_hook, (handler, caller, _read_permit)) = (hook, handler?);
+        if !is_read {
+            // The client sends operations only under the lease, and drops those of a revoked token.
+            // Their result is then unknown, not 401, because an earlier attempt may commit.
+            let _renewal = gateway.tokens.maintain_lease();
+            return Ok(DetachableWrite::new(handler).await);
+        }
+        let response = handler.await;
+        // The token may have been revoked during any wait of the handler.
+        if response.status().is_server_error()
+            || gateway.tokens.find_cached_caller(&caller.secret_hash, Instant::now()).is_some()
+        {
+            return Ok(response);
+        }
+        Box::pin(async {
+            verify_token(&gateway.tokens, caller.secret_hash).await.map(|()| response)
+        })
+        .await
     }
+    .map(IntoResponse::into_response)
 }
 
-/// Withholds the answer if the token was revoked during any wait of `handler`.
-async fn run_read(
+pub(crate) fn find_cached_caller(
     tokens: &TokenCache,
-    secret_hash: [u8; 32],
-    handler: impl Future<Output = Response>,
-) -> Response {
-    let response = handler.await;
-    if response.status().is_server_error() {
-        return response;
-    }
-    verify_token(tokens, secret_hash).await.map(|()| response).into_response()
+    headers: &HeaderMap,
+    arrival_time: Instant,
+) -> Option<Arc<Caller>> {
+    tokens.find_cached_caller(&hash_token(headers)?, arrival_time)
 }
 
-/// The client sends operations only under the lease, and drops those of a revoked token. Their result
-/// is then unknown, not 401, because an earlier attempt may commit.
-async fn run_write(tokens: &TokenCache, handler: impl Future<Output = Response>) -> Response {
-    tokio::select! {
-        biased;
-        response = handler => response,
-        never = tokens.maintain_lease() => match never {},
-    }
-}
-
-async fn find_caller(tokens: &TokenCache, headers: &HeaderMap) -> Result<Caller, Problem> {
-    let (_, secret) = (headers.get(header::AUTHORIZATION))
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+pub(crate) async fn find_caller(
+    tokens: &TokenCache,
+    headers: &HeaderMap,
+) -> Result<Arc<Caller>, Problem> {
+    let secret_hash = hash_token(headers)
         .ok_or_else(|| create_problem("missing_token", "send Authorization: Bearer TOKEN"))?;
-    tokens.find_caller(&hash_secret(secret.trim())).await?.ok_or_else(create_invalid_token_problem)
+    tokens.find_caller(&secret_hash).await?.ok_or_else(create_invalid_token_problem)
+}
+
+fn hash_token(headers: &HeaderMap) -> Option<[u8; 32]> {
+    let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| hash_secret(secret.trim()))
 }
 
 /// Checks the token of an authenticated request again, after a wait.

@@ -1,7 +1,9 @@
 //! `POST /v1/operations`: many operations in one request.
 
-use axum::extract::Extension;
+use std::sync::Arc;
+
 use axum::response::Response;
+use mergeledger_client::SubmitResult;
 use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{Envelope, ValidOperation};
 use mergeledger_schema::response::ResultResponse;
@@ -11,17 +13,18 @@ use utoipa::ToSchema;
 use crate::authentication::create_denial_problem;
 use crate::batch_body::{BatchRequest, parse_request};
 use crate::body::RequestText;
-use crate::body_budget::MemoryPermit;
-use crate::limits::{BODY_TIMEOUT, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES};
+use crate::body_budget::{MemoryPermit, PoolKind};
+use crate::limits::{BODY_TIMEOUT, MAX_SINGLE_BODY_BYTES};
 use crate::openapi::WriteProblems;
-use crate::pacer::PacedResults;
 use crate::page_budget::create_json_response;
-use crate::tasks::{DisconnectSignal, join_task};
-use crate::{problem::Problem, token_cache::Caller};
+use crate::problem::Problem;
+use crate::request::ApiRequest;
+use crate::slices::{BatchResults, submit_batch};
+use crate::tasks::join_task;
 
 /// A longer body is converted on a blocking thread, so that it delays no other request. This much
 /// takes about a millisecond.
-const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
+pub(crate) const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
 
 /// Until the reply is encoded, an operation holds about this much memory, however short its JSON is.
 const OPERATION_BYTES: usize = 512;
@@ -51,23 +54,25 @@ struct BatchResponse {
     request_body = BatchRequest,
     responses((status = OK, description = "One result per operation", body = BatchResponse), WriteProblems)
 )]
-pub(crate) async fn submit_operations(
-    Extension(caller): Extension<Caller>,
-    Extension(signal): Extension<DisconnectSignal>,
-    RequestText { text, mut memory_permit }: RequestText<MAX_BATCH_BODY_BYTES>,
-) -> Result<Response, Problem> {
+pub(crate) async fn submit_operations(mut request: ApiRequest) -> Result<Response, Problem> {
+    let RequestText { text, mut memory_permit } = request.read_text(PoolKind::Batch).await?;
     let is_large = text.len() > MAX_INLINE_BODY_BYTES;
-    let client = caller.client.clone();
+    let caller = Arc::clone(&request.caller);
     let convert_text = move || {
         let mut memory = BatchMemory { permit: &mut memory_permit, body_bytes: text.len() };
-        let batch = parse_operations(&parse_request(&text)?, client.get_scope(), &mut memory);
+        let batch = parse_operations(&parse_request(&text)?, caller.get_scope(), &mut memory);
         batch.map(|batch| (batch, memory_permit))
     };
-    let ((operations, entries), mut permit) = run_conversion(is_large, convert_text).await?;
-    let results =
-        caller.pacer.submit_batch(&caller.client, operations, signal.wait_for_disconnect()).await;
+    let ((operations, mut entries), mut permit) = run_conversion(is_large, convert_text).await?;
+    let BatchResults { results, legacy_ids } = submit_batch(&request.caller, operations).await;
+    let submitted_entries = entries.iter_mut().filter(|it| !matches!(it, Entry::Invalid { .. }));
+    for (index, entry) in submitted_entries.enumerate() {
+        if let Entry::Settlement { id, .. } = entry {
+            *id = legacy_ids.get(&index).copied().unwrap_or(*id);
+        }
+    }
     let is_large = is_large || entries.len() > MAX_INLINE_BODY_BYTES / 100;
-    let json = run_conversion(is_large, move || format_results(entries, results)).await;
+    let json = run_conversion(is_large, move || format_results(entries, &results)).await;
     permit.shrink_to(json.len());
     Ok(create_json_response(json, permit, BODY_TIMEOUT))
 }
@@ -180,12 +185,9 @@ fn parse_operation(json: &str) -> Result<(Entry, Operation), Box<ResultResponse>
 }
 
 /// Frees each entry as it writes the result, so the two together stay within the batch's permit.
-fn format_results(entries: Vec<Entry>, results: PacedResults) -> Box<[u8]> {
-    let PacedResults { results, legacy_ids } = results;
-    let (mut json, mut results) = (
-        Vec::with_capacity((entries.len() + 1) * TYPICAL_RESULT_BYTES),
-        results.iter().enumerate(),
-    );
+fn format_results(entries: Vec<Entry>, results: &[SubmitResult]) -> Vec<u8> {
+    let (mut json, mut results) =
+        (Vec::with_capacity((entries.len() + 1) * TYPICAL_RESULT_BYTES), results.iter());
     json.extend_from_slice(br#"{"results":["#);
     for (index, entry) in entries.into_iter().enumerate() {
         if index > 0 {
@@ -193,19 +195,18 @@ fn format_results(entries: Vec<Entry>, results: PacedResults) -> Box<[u8]> {
         }
         match entry {
             Entry::Submitted { id } => {
-                let (_, result) = results.next().expect("each operation has a result");
+                let result = results.next().expect("each operation has a result");
                 write_result(&mut json, &ResultResponse::new(Some(id), result));
             }
             Entry::Settlement { key, id } => {
-                let (index, result) = results.next().expect("each operation has a result");
-                let id = legacy_ids.get(&index).copied().unwrap_or(id);
+                let result = results.next().expect("each operation has a result");
                 write_result(&mut json, &ResultResponse::from_settlement(key, id, result));
             }
             Entry::Invalid { result_json } => json.extend_from_slice(&result_json),
         }
     }
     json.extend_from_slice(b"]}");
-    json.into()
+    json
 }
 
 fn write_result(json: &mut Vec<u8>, result: &ResultResponse) {
@@ -224,10 +225,7 @@ mod tests {
     use crate::limits::{MAX_BATCH_OPERATION_COUNT, MAX_PENDING_BATCH_BYTES};
 
     fn create_permit() -> MemoryPermit {
-        MemoryPermit::new(
-            BodyBudgets::new().select_pool(MAX_BATCH_BODY_BYTES, Role::Pay.into()),
-            [0; 32],
-        )
+        BodyBudgets::default().create_token_budget([0; 32]).create_permit(PoolKind::Batch)
     }
 
     fn parse_batch(json: &str, role: Role) -> Result<(OperationTable, Vec<Entry>), Problem> {
@@ -242,7 +240,7 @@ mod tests {
     /// Each valid operation gets the status `unknown`.
     fn create_results(json: &str) -> Vec<Value> {
         let (operations, entries) = parse_batch(json, Role::Admin).unwrap();
-        let reply = format_results(entries, PacedResults::new(operations.len()));
+        let reply = format_results(entries, &vec![SubmitResult::Unknown; operations.len()]);
         serde_json::from_slice::<Value>(&reply).unwrap()["results"].as_array().unwrap().clone()
     }
 

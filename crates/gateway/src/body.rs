@@ -1,61 +1,96 @@
 //! Reads request bodies within the limits on size, time and total memory.
 
+use std::pin::pin;
+
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequest, Request};
-use axum::http::{StatusCode, header};
-use futures_util::StreamExt;
+use axum::extract::Request;
+use axum::http::{HeaderMap, StatusCode, header, request::Parts};
+use futures_util::{FutureExt, StreamExt};
+use mergeledger_types::Action;
 use tokio::time::timeout;
 
 use crate::authentication::verify_token;
-use crate::body_budget::MemoryPermit;
-use crate::limits::{BODY_TIMEOUT, MAX_SINGLE_BODY_BYTES};
-use crate::token_cache::Caller;
-use crate::{SharedGateway, problem::Problem};
+use crate::body_budget::{MemoryPermit, PoolKind};
+use crate::limits::BODY_TIMEOUT;
+use crate::problem::Problem;
+use crate::request::count_uri_bytes;
+use crate::token_cache::{Caller, TokenCache};
 
 /// A pending request holds about this much memory besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 
-/// A UTF-8 body of at most `MAX_BYTES`. `Content-Type` is not checked, because curl's default is
-/// wrong, and bearer tokens leave no cross-site request to guard against.
-pub(crate) struct RequestText<const MAX_BYTES: usize = MAX_SINGLE_BODY_BYTES> {
+/// A UTF-8 body. `Content-Type` is not checked, because curl's default is wrong, and bearer tokens
+/// leave no cross-site request to guard against.
+pub(crate) struct RequestText {
     pub text: String,
     /// The handler keeps this until it has answered.
     pub memory_permit: MemoryPermit,
 }
 
-impl<const MAX_BYTES: usize> FromRequest<SharedGateway> for RequestText<MAX_BYTES> {
-    type Rejection = Problem;
+pub(crate) struct PendingBody {
+    body: Body,
+    encoding: Result<(), Problem>,
+    /// After `Expect: 100-continue` the caller sends nothing unless the body is polled.
+    has_expectation: bool,
+    overhead_bytes: usize,
+}
 
-    async fn from_request(request: Request, gateway: &SharedGateway) -> Result<Self, Problem> {
-        let declared_bytes = usize::try_from(request.body().size_hint().lower());
-        let declared_bytes = declared_bytes.unwrap_or(usize::MAX);
-        let caller = request.extensions().get::<Caller>().expect("the request is authenticated");
-        let secret_hash = caller.secret_hash;
-        let pool = gateway.body_budgets.select_pool(MAX_BYTES, caller.get_scope().actions);
-        let mut budget = MemoryPermit::new(pool, secret_hash);
-        if let Err(problem) = check_encoding(&request)
-            .and_then(|()| check_length(declared_bytes, MAX_BYTES))
-            .and_then(|()| budget.reserve_bytes(REQUEST_OVERHEAD_BYTES))
+impl PendingBody {
+    pub fn new(Parts { headers, uri, .. }: &Parts, body: Body) -> Self {
+        Self {
+            body,
+            encoding: check_encoding(headers),
+            has_expectation: headers.contains_key(header::EXPECT),
+            overhead_bytes: REQUEST_OVERHEAD_BYTES.max(count_uri_bytes(uri)),
+        }
+    }
+
+    pub async fn read_text(
+        self,
+        tokens: &TokenCache,
+        caller: &Caller,
+        kind: PoolKind,
+    ) -> Result<RequestText, Problem> {
+        let Self { body, encoding, has_expectation, overhead_bytes } = self;
+        let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        let is_admin = caller.get_scope().actions.contains(Action::UpdateAccount);
+        let kind = if kind == PoolKind::Single && is_admin { PoolKind::Admin } else { kind };
+        let (mut permit, max_bytes) =
+            (caller.budget.create_permit(kind), kind.get_max_body_bytes());
+        if let Err(problem) = encoding
+            .and_then(|()| check_length(declared_bytes, max_bytes))
+            .and_then(|()| permit.reserve_bytes(overhead_bytes))
         {
-            discard_body(request);
+            discard_unread_body(body, has_expectation);
             return Err(problem);
         }
-        let reading = read_body(request.into_body(), MAX_BYTES, &mut budget);
-        let bytes = timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
-            create_incomplete_body_problem(format!(
-                "the body did not arrive within {BODY_TIMEOUT:?}"
-            ))
-        })??;
-        // The token may have been revoked while the body arrived.
-        verify_token(&gateway.tokens, secret_hash).await?;
+        let bytes = {
+            let mut reading = pin!(read_body(body, max_bytes, &mut permit));
+            match reading.as_mut().now_or_never() {
+                Some(bytes) => bytes?,
+                None => Box::pin(wait_for_body(reading, tokens, caller)).await?,
+            }
+        };
         let mut text = String::from_utf8(bytes).map_err(|error| {
             Problem::from_invalid_request(format!("body is not UTF-8: {error}"))
         })?;
         if text.starts_with('\u{feff}') {
             text.remove(0);
         }
-        Ok(Self { text, memory_permit: budget })
+        Ok(RequestText { text, memory_permit: permit })
     }
+}
+
+async fn wait_for_body(
+    reading: impl Future<Output = Result<Vec<u8>, Problem>>,
+    tokens: &TokenCache,
+    caller: &Caller,
+) -> Result<Vec<u8>, Problem> {
+    let bytes = timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
+        create_incomplete_body_problem(format!("the body did not arrive within {BODY_TIMEOUT:?}"))
+    })??;
+    // The token may have been revoked while the body arrived.
+    verify_token(tokens, caller.secret_hash).await.map(|()| bytes)
 }
 
 async fn read_body(
@@ -85,8 +120,8 @@ fn create_incomplete_body_problem(detail: String) -> Problem {
     Problem::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
 }
 
-fn check_encoding(request: &Request) -> Result<(), Problem> {
-    let mut encodings = request.headers().get_all(header::CONTENT_ENCODING).iter();
+fn check_encoding(headers: &HeaderMap) -> Result<(), Problem> {
+    let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter();
     match encodings.find(|encoding| !encoding.as_bytes().eq_ignore_ascii_case(b"identity")) {
         None => Ok(()),
         Some(encoding) => Err(Problem::new(
@@ -108,16 +143,20 @@ fn check_length(byte_count: usize, max_bytes: usize) -> Result<(), Problem> {
 /// Lets a rejection reach a caller that is still sending: closing a socket with unread input
 /// resets the connection, and many HTTP libraries then report that instead of the response.
 pub(crate) fn discard_body(request: Request) {
-    // After `Expect: 100-continue` the caller sends nothing unless the body is polled.
-    if !request.headers().contains_key(header::EXPECT) && !request.body().is_end_stream() {
-        drain_in_background(request.into_body());
+    let has_expectation = request.headers().contains_key(header::EXPECT);
+    discard_unread_body(request.into_body(), has_expectation);
+}
+
+fn discard_unread_body(body: Body, has_expectation: bool) {
+    if !has_expectation && !body.is_end_stream() {
+        drain_in_background(body);
     }
 }
 
 fn drain_in_background(body: Body) {
     let mut chunks = body.into_data_stream();
-    tokio::spawn(timeout(
-        BODY_TIMEOUT,
-        async move { while let Some(Ok(_)) = chunks.next().await {} },
-    ));
+    let mut drain = Box::pin(async move { while let Some(Ok(_)) = chunks.next().await {} });
+    if drain.as_mut().now_or_never().is_none() {
+        tokio::spawn(timeout(BODY_TIMEOUT, drain));
+    }
 }

@@ -1,13 +1,13 @@
 //! Bounds the memory of the request bodies that are in progress, and each token's share of it.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
 
 use axum::http::StatusCode;
-use mergeledger_types::{Action, Actions};
 
 use crate::limits::{
-    MAX_LOOKUP_BODY_BYTES, MAX_PENDING_BATCH_BYTES, MAX_PENDING_LOOKUP_BYTES,
+    MAX_BATCH_BODY_BYTES, MAX_LOOKUP_BODY_BYTES, MAX_PENDING_BATCH_BYTES, MAX_PENDING_LOOKUP_BYTES,
     MAX_PENDING_SINGLE_BYTES, MAX_SINGLE_BODY_BYTES,
 };
 use crate::problem::Problem;
@@ -20,75 +20,93 @@ const MAX_HELD_TO_FREE_RATIO: usize = 7;
 /// that the smallest server admits, and a flood of them is shed before any payment.
 const READ_REQUEST_BYTES: usize = 8 << 10;
 
-type SharedPool = Arc<Mutex<Pool>>;
-
-pub(crate) struct Pool {
-    free_bytes: usize,
-    /// By the token's secret hash.
-    held_bytes: HashMap<[u8; 32], usize>,
-}
-
-fn create_pool(free_bytes: usize) -> SharedPool {
-    Arc::new(Mutex::new(Pool { free_bytes, held_bytes: HashMap::new() }))
-}
-
 /// The pools are separate, so that batches cannot block single requests, lookups no writes, and no
 /// other role an administrator's freeze.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum PoolKind {
+    Batch,
+    Lookup,
+    Single,
+    Admin,
+}
+
+impl PoolKind {
+    pub fn get_max_body_bytes(self) -> usize {
+        match self {
+            Self::Batch => MAX_BATCH_BODY_BYTES,
+            Self::Lookup => MAX_LOOKUP_BODY_BYTES,
+            Self::Single | Self::Admin => MAX_SINGLE_BODY_BYTES,
+        }
+    }
+
+    fn get_pool_bytes(self) -> usize {
+        match self {
+            Self::Batch => MAX_PENDING_BATCH_BYTES,
+            Self::Lookup => MAX_PENDING_LOOKUP_BYTES,
+            Self::Single | Self::Admin => MAX_PENDING_SINGLE_BYTES,
+        }
+    }
+}
+
+/// The bytes in use, by [`PoolKind`].
+type Usage = [AtomicUsize; 4];
+
+/// Clones share the pools.
+#[derive(Clone, Default)]
 pub(crate) struct BodyBudgets {
-    batches: SharedPool,
-    lookups: SharedPool,
-    single_requests: SharedPool,
-    admin_requests: SharedPool,
+    total_usage: Arc<Usage>,
+    /// By the token's secret hash.
+    token_usages: Arc<Mutex<HashMap<[u8; 32], Weak<Usage>>>>,
+}
+
+/// One thread's access to a token's share.
+pub(crate) struct TokenBudget {
+    total_usage: Arc<Usage>,
+    token_usage: Arc<Usage>,
 }
 
 impl BodyBudgets {
-    pub fn new() -> Self {
-        Self {
-            batches: create_pool(MAX_PENDING_BATCH_BYTES),
-            lookups: create_pool(MAX_PENDING_LOOKUP_BYTES),
-            single_requests: create_pool(MAX_PENDING_SINGLE_BYTES),
-            admin_requests: create_pool(MAX_PENDING_SINGLE_BYTES),
+    pub fn create_token_budget(&self, secret_hash: [u8; 32]) -> Arc<TokenBudget> {
+        let mut usages = self.token_usages.lock().expect("no holder of the lock panics");
+        if usages.len() == usages.capacity() {
+            usages.retain(|_, usage| usage.strong_count() > 0);
         }
+        let entry = usages.entry(secret_hash).or_default();
+        let token_usage = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&token_usage);
+        Arc::new(TokenBudget { total_usage: Arc::clone(&self.total_usage), token_usage })
+    }
+}
+
+impl TokenBudget {
+    pub fn create_permit(self: &Arc<Self>, kind: PoolKind) -> MemoryPermit {
+        MemoryPermit { budget: Arc::clone(self), kind, byte_count: 0 }
     }
 
-    pub fn admit_read(&self, secret_hash: [u8; 32]) -> Result<MemoryPermit, Problem> {
-        let mut permit = MemoryPermit::new(&self.lookups, secret_hash);
-        permit.reserve_bytes(READ_REQUEST_BYTES).map(|()| permit)
-    }
-
-    pub fn select_pool(&self, max_body_bytes: usize, actions: Actions) -> &SharedPool {
-        match max_body_bytes {
-            MAX_LOOKUP_BODY_BYTES => &self.lookups,
-            _ if max_body_bytes > MAX_SINGLE_BODY_BYTES => &self.batches,
-            _ if actions.contains(Action::UpdateAccount) => &self.admin_requests,
-            _ => &self.single_requests,
-        }
+    pub fn admit_read(self: &Arc<Self>, uri_bytes: usize) -> Result<MemoryPermit, Problem> {
+        let mut permit = self.create_permit(PoolKind::Lookup);
+        permit.reserve_bytes(READ_REQUEST_BYTES.max(uri_bytes)).map(|()| permit)
     }
 }
 
 /// One request's part of a pool, until it is dropped.
 pub(crate) struct MemoryPermit {
-    pool: SharedPool,
-    secret_hash: [u8; 32],
+    budget: Arc<TokenBudget>,
+    kind: PoolKind,
     byte_count: usize,
 }
 
 impl MemoryPermit {
-    pub fn new(pool: &SharedPool, secret_hash: [u8; 32]) -> Self {
-        Self { pool: Arc::clone(pool), secret_hash, byte_count: 0 }
-    }
-
     pub fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), Problem> {
-        let pool = &mut *self.pool.lock().expect("no holder of the lock panics");
-        let held_bytes = pool.held_bytes.entry(self.secret_hash).or_default();
-        let free_bytes = pool.free_bytes.saturating_sub(byte_count);
-        if *held_bytes + byte_count > free_bytes * MAX_HELD_TO_FREE_RATIO {
+        let [total_bytes, token_bytes] =
+            self.get_counters().map(|counter| counter.fetch_add(byte_count, Relaxed) + byte_count);
+        self.byte_count += byte_count;
+        let free_bytes = self.kind.get_pool_bytes().saturating_sub(total_bytes);
+        if token_bytes > free_bytes * MAX_HELD_TO_FREE_RATIO {
+            self.shrink_to(self.byte_count - byte_count);
             let detail = "too many requests are in progress; nothing was submitted";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail));
         }
-        *held_bytes += byte_count;
-        self.byte_count += byte_count;
-        pool.free_bytes = free_bytes;
         Ok(())
     }
 
@@ -96,12 +114,13 @@ impl MemoryPermit {
     pub fn shrink_to(&mut self, max_bytes: usize) {
         let released_bytes = self.byte_count.saturating_sub(max_bytes);
         self.byte_count -= released_bytes;
-        let mut pool = self.pool.lock().expect("no holder of the lock panics");
-        pool.free_bytes += released_bytes;
-        let held_bytes = pool.held_bytes.remove(&self.secret_hash).unwrap_or(0) - released_bytes;
-        if held_bytes > 0 {
-            pool.held_bytes.insert(self.secret_hash, held_bytes);
+        for counter in self.get_counters() {
+            counter.fetch_sub(released_bytes, Relaxed);
         }
+    }
+
+    fn get_counters(&self) -> [&AtomicUsize; 2] {
+        [&self.budget.total_usage, &self.budget.token_usage].map(|it| &it[self.kind as usize])
     }
 }
 
@@ -117,26 +136,27 @@ mod tests {
 
     #[test]
     fn flood_of_reads_is_shed_and_leaves_memory_for_writes_and_other_tokens() {
-        let budgets = BodyBudgets::new();
-        let permits = Vec::from_iter(std::iter::from_fn(|| budgets.admit_read([1; 32]).ok()));
+        let budgets = BodyBudgets::default();
+        let [first, second] = [1, 2].map(|token| budgets.create_token_budget([token; 32]));
+        let permits = Vec::from_iter(std::iter::from_fn(|| first.admit_read(0).ok()));
         assert_eq!(permits.len(), 28_672);
-        assert!(budgets.admit_read([2; 32]).is_ok());
-        let pool = budgets.select_pool(MAX_SINGLE_BODY_BYTES, Action::Read.into());
-        assert!(MemoryPermit::new(pool, [1; 32]).reserve_bytes(MAX_SINGLE_BODY_BYTES).is_ok());
+        assert!(second.admit_read(0).is_ok());
+        assert!(first.create_permit(PoolKind::Single).reserve_bytes(MAX_SINGLE_BODY_BYTES).is_ok());
     }
 
     #[test]
-    fn greedy_token_leaves_memory_for_others() {
-        let pool = create_pool(6400);
+    fn greedy_token_leaves_memory_for_others_on_any_thread() {
+        let (budgets, unit_bytes) = (BodyBudgets::default(), MAX_PENDING_SINGLE_BYTES / 4096);
         let fill_permit = |token| {
-            let mut permit = MemoryPermit::new(&pool, [token; 32]);
-            while permit.reserve_bytes(1).is_ok() {}
+            let mut permit =
+                budgets.create_token_budget([token; 32]).create_permit(PoolKind::Single);
+            while permit.reserve_bytes(unit_bytes).is_ok() {}
             permit
         };
         for _ in 0..2 {
             let permits = [1, 1, 2, 3].map(fill_permit);
-            assert_eq!(permits.map(|permit| permit.byte_count), [5600, 0, 700, 87]);
-            assert!(pool.lock().unwrap().held_bytes.is_empty());
+            assert_eq!(permits.map(|permit| permit.byte_count / unit_bytes), [3584, 0, 448, 56]);
+            assert!(budgets.total_usage.iter().all(|usage| usage.load(Relaxed) == 0));
         }
     }
 }

@@ -28,13 +28,13 @@ impl ContentCoding {
         (self == Self::Gzip).then_some("gzip")
     }
 
-    pub fn encode_body(self, body: Box<[u8]>) -> Box<[u8]> {
+    pub fn encode_body(self, body: Vec<u8>) -> Vec<u8> {
         if self == Self::Identity {
             return body;
         }
         let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
         let result = encoder.write_all(&body).and_then(|()| encoder.finish());
-        result.expect("a vector accepts every write").into()
+        result.expect("a vector accepts every write")
     }
 }
 

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use axum::extract::{Extension, Query, State, rejection::QueryRejection};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use axum::response::Response;
 use mergeledger_client::FeedPosition;
 use mergeledger_schema::{FieldError, response::PaymentResponse};
@@ -11,14 +10,13 @@ use mergeledger_types::{BlockNumber, InvalidPartition, Lineage, Partition, Shard
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::content_coding::ContentCoding;
 use crate::limits::{MAX_FEED_WAIT_SECONDS, MAX_PAGE_SIZE};
 use crate::openapi::FeedProblems;
 use crate::paging::{check_range, format_cursor, parse_cursor};
+use crate::problem::Problem;
 use crate::reads::reject_future_block;
+use crate::request::ApiRequest;
 use crate::scoped_feed::read_scoped_page;
-use crate::token_cache::Caller;
-use crate::{SharedGateway, problem::Problem};
 
 const DEFAULT_LIMIT: u32 = 1000;
 
@@ -64,14 +62,10 @@ pub(crate) struct FeedResponse {
     params(FeedParameters),
     responses((status = OK, description = "One page", body = FeedResponse), FeedProblems)
 )]
-pub(crate) async fn read_feed(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    headers: HeaderMap,
-    query: Result<Query<FeedParameters>, QueryRejection>,
-) -> Result<Response, Problem> {
-    let Query(FeedParameters { cursor, from_block, limit, wait, partition, partition_count }) =
-        query?;
+pub(crate) async fn read_feed(request: ApiRequest) -> Result<Response, Problem> {
+    let ApiRequest { gateway, caller, .. } = &request;
+    let FeedParameters { cursor, from_block, limit, wait, partition, partition_count } =
+        request.parse_query()?;
     let limit = check_range("limit", limit.unwrap_or(DEFAULT_LIMIT), 1..=MAX_PAGE_SIZE)?;
     let wait_seconds = check_range("wait", wait.unwrap_or(0), 0..=MAX_FEED_WAIT_SECONDS)?;
     let client = &gateway.client;
@@ -104,12 +98,12 @@ pub(crate) async fn read_feed(
         // A wait for the archive reserves no memory either.
         client.prefetch_feed_page(position, limit as usize).await?;
         (
-            gateway.feed_budget.reserve_page(limit).await?,
+            gateway.budgets.feed.reserve_page(limit).await?,
             client.read_feed_page(position, limit as usize, Duration::ZERO).await?,
         )
     } else {
-        let page = read_scoped_page(&gateway, scope, position, limit as usize, wait_time).await?;
-        (gateway.feed_budget.reserve_page(limit).await?, page)
+        let page = read_scoped_page(gateway, scope, position, limit as usize, wait_time).await?;
+        (gateway.budgets.feed.reserve_page(limit).await?, page)
     };
     let actors = client.find_actors(page.operations.iter().map(|row| row.0.actor).max()).await?;
     let block = page.next_position.block;
@@ -122,7 +116,7 @@ pub(crate) async fn read_feed(
         next_cursor: format_position(lineage, page.next_position),
         block: complete_block.0,
     };
-    Ok(reservation.create_encoded_response(response, ContentCoding::from_request(&headers)))
+    Ok(reservation.create_encoded_response(response, request.coding))
 }
 
 fn parse_partition(

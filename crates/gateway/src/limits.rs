@@ -27,12 +27,7 @@ pub const MAX_PENDING_BATCH_BYTES: usize = 512 << 20;
 pub const MAX_PENDING_LOOKUP_BYTES: usize = 256 << 20;
 
 /// The same for all other routes.
-pub const MAX_PENDING_SINGLE_BYTES: usize = 64 << 20;
-
-/// A node's own gateway submits one token's legs, other than each payment's first, at most at this
-/// rate per core of the node. Their JSON and their execution then take about half of that core.
-/// A separate gateway assumes one core per node of a row.
-pub const EXTRA_LEGS_PER_CORE_SECOND: f64 = 250_000.0;
+pub const MAX_PENDING_SINGLE_BYTES: usize = 128 << 20;
 
 /// A body that takes longer to arrive gets 408. A reply that takes longer to be read is truncated.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);

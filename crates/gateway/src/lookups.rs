@@ -1,31 +1,24 @@
 //! The routes that read many accounts or payments. They use POST, because the IDs exceed a URL.
 
-use axum::extract::{Extension, MatchedPath, Request, State};
 use axum::response::Response;
-use mergeledger_client::Consistency;
+use mergeledger_client::{AccountsAtBlock, Consistency};
 use mergeledger_schema::request::{
     AccountLookupRequest, Lookup, PaymentLookupRequest, parse_account_lookup, parse_payment_lookup,
 };
-use mergeledger_schema::response::{AccountListResponse, PaymentLookupResponse};
+use mergeledger_schema::response::{
+    AccountListResponse, BalanceListResponse, PaymentLookupResponse,
+};
+use mergeledger_types::AccountId;
 
-use crate::body::RequestText;
-use crate::body_budget::MemoryPermit;
-use crate::limits::{MAX_LOOKUP_BODY_BYTES, MAX_LOOKUP_ID_COUNT};
+use crate::body_budget::{MemoryPermit, PoolKind};
+use crate::limits::MAX_LOOKUP_ID_COUNT;
 use crate::openapi::BatchLookupProblems;
 use crate::reads::ReadConsistency;
-use crate::token_cache::Caller;
+use crate::request::ApiRequest;
 use crate::{SharedGateway, problem::Problem};
-
-pub(crate) const PAYMENT_LOOKUP_PATH: &str = "/v1/payments/lookup";
-const LOOKUP_PATHS: [&str; 2] = ["/v1/accounts/lookup", PAYMENT_LOOKUP_PATH];
 
 /// Until the reply is encoded, an ID and its answer hold about this much memory.
 const ANSWER_BYTES: usize = 1 << 10;
-
-pub(crate) fn is_read_request(request: &Request) -> bool {
-    let path = request.extensions().get::<MatchedPath>();
-    request.method().is_safe() || path.is_some_and(|path| LOOKUP_PATHS.contains(&path.as_str()))
-}
 
 /// Get many accounts at one block
 #[utoipa::path(
@@ -35,17 +28,41 @@ pub(crate) fn is_read_request(request: &Request) -> bool {
     request_body = AccountLookupRequest,
     responses((status = OK, description = "The accounts", body = AccountListResponse), BatchLookupProblems)
 )]
-pub(crate) async fn look_up_accounts(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    mut request: RequestText<MAX_LOOKUP_BODY_BYTES>,
+pub(crate) async fn look_up_accounts(request: ApiRequest) -> Result<Response, Problem> {
+    read_accounts(request, |ids, it| {
+        AccountListResponse::new(ids, &it.accounts, it.block).encode_json()
+    })
+    .await
+}
+
+/// Get many balances at one block
+///
+/// Without the accounts' limits, the answer has a sixth of the size.
+#[utoipa::path(
+    post,
+    path = "/v1/balances/lookup",
+    tag = "accounts",
+    request_body = AccountLookupRequest,
+    responses((status = OK, description = "The balances", body = BalanceListResponse), BatchLookupProblems)
+)]
+pub(crate) async fn look_up_balances(request: ApiRequest) -> Result<Response, Problem> {
+    read_accounts(request, |ids, it| {
+        BalanceListResponse::new(ids, &it.accounts, it.block).encode_json()
+    })
+    .await
+}
+
+async fn read_accounts(
+    mut request: ApiRequest,
+    encode_answer: fn(&[AccountId], &AccountsAtBlock) -> Vec<u8>,
 ) -> Result<Response, Problem> {
-    let lookup = parse_account_lookup(&request.text)?;
-    let consistency = admit_lookup(&gateway, &lookup, &mut request.memory_permit).await?;
+    let mut body = request.read_text(PoolKind::Lookup).await?;
+    let ApiRequest { gateway, caller, .. } = &request;
+    let lookup = parse_account_lookup(&body.text)?;
+    let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let mut answer = gateway.client.read_accounts(&lookup.ids, consistency).await?;
     caller.hide_accounts(&lookup.ids, &mut answer.accounts);
-    let list = AccountListResponse::new(&lookup.ids, &answer.accounts, answer.block);
-    gateway.list_budget.create_json_response(list.encode_json().into())
+    gateway.budgets.lists.create_json_response(encode_answer(&lookup.ids, &answer))
 }
 
 /// Get many operations and their outcomes
@@ -58,16 +75,14 @@ pub(crate) async fn look_up_accounts(
     request_body = PaymentLookupRequest,
     responses((status = OK, description = "The operations", body = PaymentLookupResponse), BatchLookupProblems)
 )]
-pub(crate) async fn look_up_payments(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    mut request: RequestText<MAX_LOOKUP_BODY_BYTES>,
-) -> Result<Response, Problem> {
-    let lookup = parse_payment_lookup(&request.text)?;
-    let consistency = admit_lookup(&gateway, &lookup, &mut request.memory_permit).await?;
+pub(crate) async fn look_up_payments(mut request: ApiRequest) -> Result<Response, Problem> {
+    let mut body = request.read_text(PoolKind::Lookup).await?;
+    let ApiRequest { gateway, caller, .. } = &request;
+    let lookup = parse_payment_lookup(&body.text)?;
+    let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let ids = lookup.parse_ids()?;
     let list = PaymentLookupResponse::read_payments(&caller.client, ids, consistency).await?;
-    gateway.list_budget.create_response(list)
+    gateway.budgets.lists.create_response(list)
 }
 
 async fn admit_lookup<Id>(

@@ -38,7 +38,16 @@ use crate::problem::{PROBLEM_MEDIA_TYPE, ProblemResponse};
     security(("token" = [])),
     modifiers(&BearerScheme)
 )]
-pub(crate) struct Document;
+struct Document;
+
+/// `paths` has the routes, and the schemas that they name.
+pub(crate) fn complete_document(paths: utoipa::openapi::OpenApi) -> serde_json::Value {
+    let document = Document::openapi().merge_from(paths);
+    let mut document = serde_json::to_value(document).expect("the document serializes");
+    exclude_unknown_fields(&mut document);
+    add_parameter_patterns(&mut document);
+    document
+}
 
 struct BearerScheme;
 
@@ -51,7 +60,7 @@ impl Modify for BearerScheme {
 
 /// The derive cannot see that the parser rejects unknown fields, because it uses `serde_ignored` or a
 /// visitor.
-pub(crate) fn exclude_unknown_fields(document: &mut serde_json::Value) {
+fn exclude_unknown_fields(document: &mut serde_json::Value) {
     for name in [
         AccountLookupRequest::name(),
         PaymentLookupRequest::name(),
@@ -68,7 +77,7 @@ pub(crate) fn exclude_unknown_fields(document: &mut serde_json::Value) {
 }
 
 /// The derive takes only literal patterns, and exact ones are too long to write.
-pub(crate) fn add_parameter_patterns(document: &mut serde_json::Value) {
+fn add_parameter_patterns(document: &mut serde_json::Value) {
     let account = create_range_pattern(false, 0, u64::MAX.into());
     for (path, methods) in document["paths"].as_object_mut().expect("paths is an object") {
         let operations = methods.as_object_mut().expect("a path is an object").values_mut();

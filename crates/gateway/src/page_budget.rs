@@ -20,15 +20,19 @@ const MAX_ROW_BYTES: u32 = 2560 + 6 * mergeledger_types::MAX_MEMO_BYTES as u32;
 const PAGE_OVERHEAD_BYTES: u32 = 256 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 
+/// Clones share the memory.
+#[derive(Clone)]
 pub(crate) struct PageBudget(Arc<Semaphore>);
 
 pub(crate) struct PageReservation(OwnedSemaphorePermit);
 
-impl PageBudget {
-    pub fn new() -> Self {
+impl Default for PageBudget {
+    fn default() -> Self {
         Self(Arc::new(Semaphore::new(MAX_PENDING_PAGE_BYTES)))
     }
+}
 
+impl PageBudget {
     pub async fn reserve_page(&self, row_count: u32) -> Result<PageReservation, Problem> {
         let byte_count = PAGE_OVERHEAD_BYTES + row_count * MAX_ROW_BYTES;
         let acquire = Arc::clone(&self.0).acquire_many_owned(byte_count);
@@ -46,7 +50,7 @@ impl PageBudget {
     }
 
     /// Like [`Self::create_response`], for an encoded list.
-    pub fn create_json_response(&self, json: Box<[u8]>) -> Result<Response, Problem> {
+    pub fn create_json_response(&self, json: Vec<u8>) -> Result<Response, Problem> {
         let reserve_json = || {
             let byte_count = json.len().min(MAX_PENDING_PAGE_BYTES) as u32;
             Arc::clone(&self.0).try_acquire_many_owned(byte_count).map_err(|_| {
@@ -74,31 +78,35 @@ impl PageReservation {
         response
     }
 
-    fn send_json(self, json: Box<[u8]>, send_timeout: Duration) -> Response {
+    fn send_json(self, json: Vec<u8>, send_timeout: Duration) -> Response {
         let Self(mut permit) = self;
         drop(permit.split(permit.num_permits().saturating_sub(json.len())));
         create_json_response(json, permit, send_timeout)
     }
 }
 
-fn encode_page(page: impl Serialize) -> Box<[u8]> {
-    serde_json::to_vec(&page).expect("a page has string keys").into_boxed_slice()
+fn encode_page(page: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&page).expect("a page has string keys")
 }
 
 /// Keeps `permit` until the last chunk is sent. A caller that stops reading gets a truncated body
 /// after `send_timeout`, so it cannot keep the memory from others.
 pub(crate) fn create_json_response(
-    json: Box<[u8]>,
+    json: Vec<u8>,
     permit: impl Send + 'static,
     send_timeout: Duration,
 ) -> Response {
-    let headers = [
-        (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
-        (header::CONTENT_LENGTH, json.len().into()),
-    ];
+    let create_response = |body| {
+        let mut response = Response::new(body);
+        let media_type = const { HeaderValue::from_static("application/json") };
+        response.headers_mut().insert(header::CONTENT_TYPE, media_type);
+        response
+    };
     if json.len() <= CHUNK_BYTES {
-        return (headers, json).into_response();
+        return create_response(json.into());
     }
+    // `permit` covers only the length.
+    let (json_bytes, json) = (json.len(), json.into_boxed_slice());
     let (sender, mut receiver) = mpsc::channel::<Result<_, Infallible>>(1);
     tokio::spawn(timeout(send_timeout, async move {
         let _permit = permit;
@@ -107,7 +115,8 @@ pub(crate) fn create_json_response(
         }
     }));
     let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
-    (headers, Body::from_stream(chunks)).into_response()
+    ([(header::CONTENT_LENGTH, json_bytes)], create_response(Body::from_stream(chunks)))
+        .into_response()
 }
 
 #[cfg(test)]
@@ -116,9 +125,9 @@ mod tests {
 
     #[tokio::test]
     async fn unread_body_holds_its_size_until_the_timeout() {
-        let (budget, byte_count) = (PageBudget::new(), 1 << 20);
+        let (budget, byte_count) = (PageBudget::default(), 1 << 20);
         let reservation = budget.reserve_page(1000).await.unwrap();
-        let _body = reservation.send_json(vec![0; byte_count].into(), Duration::from_millis(10));
+        let _body = reservation.send_json(vec![0; byte_count], Duration::from_millis(10));
         assert_eq!(budget.0.available_permits(), MAX_PENDING_PAGE_BYTES - byte_count);
         let acquire_all = budget.0.acquire_many(MAX_PENDING_PAGE_BYTES as u32);
         assert!(timeout(BODY_TIMEOUT, acquire_all).await.is_ok());

@@ -1,21 +1,18 @@
 //! The routes under `/v1/payments`.
 
 use axum::Json;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Extension, Path};
 use axum::http::StatusCode;
-use mergeledger_client::Consistency;
 use mergeledger_schema::request::Envelope;
 use mergeledger_schema::response::{PaymentLookupResponse, PaymentResponse, ResultResponse};
 use mergeledger_schema::{FieldError, OperationId, OperationType};
 use mergeledger_types::Body;
 
-use crate::body::RequestText;
+use crate::body_budget::PoolKind;
 use crate::openapi::{LookupProblems, PaymentRequest, WriteProblems};
 use crate::problem::Problem;
 use crate::reads::{ReadConsistency, ReadParameters};
+use crate::request::ApiRequest;
 use crate::submission::{IDEMPOTENCY_KEY, IdempotencyKey, SubmitResponse, submit_operation};
-use crate::token_cache::Caller;
 
 /// The types that `POST /v1/payments` takes.
 pub(crate) const PAYMENT_TYPES: [OperationType; 5] = {
@@ -38,18 +35,15 @@ pub(crate) const PAYMENT_TYPES: [OperationType; 5] = {
         WriteProblems
     )
 )]
-pub(crate) async fn create_payment(
-    Extension(caller): Extension<Caller>,
-    key: IdempotencyKey,
-    request: RequestText,
-) -> SubmitResponse {
-    let envelope = Envelope::parse_json(&request.text)?;
+pub(crate) async fn create_payment(mut request: ApiRequest) -> SubmitResponse {
+    let (key, body) = (request.take_key()?, request.read_text(PoolKind::Single).await?);
+    let envelope = Envelope::parse_json(&body.text)?;
     let id = choose_id(key, &envelope)?;
     let operation_type = envelope.parse_type(Some(OperationType::Transfer))?;
     if !PAYMENT_TYPES.contains(&operation_type) {
         return Err(FieldError::new("type", "expected transfer, mint, burn, sweep or hold").into());
     }
-    submit_operation(&caller, id, envelope.parse_body(Some(operation_type))?).await
+    submit_operation(&request.caller, id, envelope.parse_body(Some(operation_type))?).await
 }
 
 fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, FieldError> {
@@ -75,27 +69,9 @@ fn choose_id(key: IdempotencyKey, envelope: &Envelope) -> Result<OperationId, Fi
     params(("id" = String, Path, min_length = 1, max_length = 255), ReadParameters),
     responses((status = OK, description = "The stored operation", body = PaymentResponse), LookupProblems)
 )]
-pub(crate) async fn get_payment(
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
-    ReadConsistency(consistency): ReadConsistency,
-) -> Result<Json<PaymentResponse>, Problem> {
-    read_payment(&caller, parse_path_id(path)?, consistency).await
-}
-
-/// The path of the batch lookup is also that of the ID `lookup`.
-pub(crate) async fn get_payment_named_lookup(
-    Extension(caller): Extension<Caller>,
-    ReadConsistency(consistency): ReadConsistency,
-) -> Result<Json<PaymentResponse>, Problem> {
-    read_payment(&caller, "lookup".parse().expect("the ID is valid"), consistency).await
-}
-
-async fn read_payment(
-    caller: &Caller,
-    id: OperationId,
-    consistency: Consistency,
-) -> Result<Json<PaymentResponse>, Problem> {
+pub(crate) async fn get_payment(request: ApiRequest) -> Result<Json<PaymentResponse>, Problem> {
+    let ReadConsistency(consistency) = request.read_consistency().await?;
+    let (caller, id) = (&request.caller, parse_path_id(&request)?);
     let mut list =
         PaymentLookupResponse::read_payments(&caller.client, vec![id], consistency).await?;
     match list.payments.pop() {
@@ -118,17 +94,15 @@ async fn read_payment(
     params(("id" = String, Path, min_length = 1, max_length = 255)),
     responses((status = OK, description = "The ID's final outcome", body = ResultResponse), WriteProblems)
 )]
-pub(crate) async fn cancel_payment(
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
+pub(crate) async fn cancel_payment(mut request: ApiRequest) -> SubmitResponse {
     // Only its memory permit is used.
-    _request: RequestText,
-) -> SubmitResponse {
-    submit_operation(&caller, parse_path_id(path)?, Body::Cancel).await
+    let _body = request.read_text(PoolKind::Single).await?;
+    submit_operation(&request.caller, parse_path_id(&request)?, Body::Cancel).await
 }
 
-pub(crate) fn parse_path_id(
-    path: Result<Path<String>, PathRejection>,
-) -> Result<OperationId, Problem> {
-    Ok(path?.parse().map_err(|message: String| FieldError::new("id", message))?)
+pub(crate) fn parse_path_id(request: &ApiRequest) -> Result<OperationId, Problem> {
+    Ok(request
+        .decode_path_id()?
+        .parse()
+        .map_err(|message: String| FieldError::new("id", message))?)
 }

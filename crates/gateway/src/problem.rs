@@ -1,6 +1,6 @@
 //! Errors as `application/problem+json` (RFC 9457), each with a stable `code`.
 
-use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use mergeledger_client::index::{IndexError, IndexRejection};
@@ -95,7 +95,7 @@ impl Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.status).expect("the code came from a StatusCode");
-        let content_type = [(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE)];
+        let content_type = [(header::CONTENT_TYPE, HeaderValue::from_static(PROBLEM_MEDIA_TYPE))];
         let mut response = (status, content_type, axum::Json(self.0)).into_response();
         let (name, value) = match status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
@@ -144,12 +144,6 @@ impl From<IndexError> for Problem {
             _ => (StatusCode::SERVICE_UNAVAILABLE, "indexer_unavailable"),
         };
         Self::new(status, code, error.to_string())
-    }
-}
-
-impl From<PathRejection> for Problem {
-    fn from(rejection: PathRejection) -> Self {
-        Self::from_invalid_request(rejection.body_text())
     }
 }
 

@@ -1,21 +1,20 @@
 //! The `min_block` parameter of every read.
 
-use axum::extract::{FromRequestParts, Query};
-use axum::http::{StatusCode, request::Parts};
+use axum::http::StatusCode;
 use mergeledger_client::{Client, Consistency};
 use mergeledger_types::BlockNumber;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::limits::MAX_FUTURE_BLOCK_COUNT;
-use crate::{SharedGateway, problem::Problem};
+use crate::problem::Problem;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct ReadParameters {
     /// The answer reflects this block or a later one. Without it, the answer reflects every commit
     /// that was reported before the request.
-    min_block: Option<u64>,
+    pub min_block: Option<u64>,
 }
 
 pub(crate) struct ReadConsistency(pub Consistency);
@@ -35,18 +34,6 @@ impl ReadConsistency {
     }
 }
 
-impl FromRequestParts<SharedGateway> for ReadConsistency {
-    type Rejection = Problem;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        gateway: &SharedGateway,
-    ) -> Result<Self, Problem> {
-        let Query(ReadParameters { min_block }) = Query::try_from_uri(&parts.uri)?;
-        Self::from_min_block(&gateway.client, min_block).await
-    }
-}
-
 /// A block from another cluster, or a typing error, must not wait until the timeout.
 pub(crate) async fn reject_future_block(
     client: &Client,
@@ -57,7 +44,7 @@ pub(crate) async fn reject_future_block(
     if client.get_newest_block().is_some_and(is_near) {
         return Ok(());
     }
-    let current_block = client.get_current_block().await?;
+    let current_block = Box::pin(client.get_current_block()).await?;
     if is_near(current_block) {
         return Ok(());
     }

@@ -31,7 +31,7 @@ pub(crate) async fn read_scoped_page(
                 .await?;
         }
         client.prefetch_feed_page(position, scan_size).await?;
-        let _reservation = gateway.feed_budget.reserve_page(MAX_PAGE_SIZE).await?;
+        let _reservation = gateway.budgets.feed.reserve_page(MAX_PAGE_SIZE).await?;
         let mut page = client.read_feed_page(position, scan_size, Duration::ZERO).await?;
         let filter_row =
             |(stored, time): (StoredOperation, u64)| Some((scope.filter_record(stored)?, time));

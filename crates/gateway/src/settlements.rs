@@ -1,8 +1,6 @@
 //! The routes for single captures, voids and refunds of a payment.
 
 use axum::Json;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use mergeledger_schema::request::{
@@ -13,14 +11,12 @@ use mergeledger_schema::response::{
 };
 use mergeledger_types::RefusalReason;
 
-use crate::SharedGateway;
-use crate::body::RequestText;
+use crate::body_budget::PoolKind;
 use crate::openapi::{SettlementListProblems, SettlementProblems};
 use crate::payments::parse_path_id;
 use crate::problem::Problem;
 use crate::reads::{ReadConsistency, ReadParameters};
-use crate::submission::IdempotencyKey;
-use crate::token_cache::Caller;
+use crate::request::ApiRequest;
 
 type SettleResponse = Result<(StatusCode, Json<SettlementResponse>), Problem>;
 
@@ -42,13 +38,8 @@ macro_rules! define_settlement_route {
                 SettlementProblems
             )
         )]
-        pub(crate) async fn $name(
-            Extension(caller): Extension<Caller>,
-            path: Result<Path<String>, PathRejection>,
-            key: IdempotencyKey,
-            request: RequestText,
-        ) -> SettleResponse {
-            settle_payment::<$request>(&caller, path, key, &request.text).await
+        pub(crate) async fn $name(request: ApiRequest) -> SettleResponse {
+            settle_payment::<$request>(request).await
         }
     };
 }
@@ -87,15 +78,12 @@ define_settlement_route! {
         SettlementListProblems
     )
 )]
-pub(crate) async fn list_settlements(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
-    ReadConsistency(consistency): ReadConsistency,
-) -> Result<Response, Problem> {
-    let id = parse_path_id(path)?.resolve_parent_id(&caller.client);
+pub(crate) async fn list_settlements(request: ApiRequest) -> Result<Response, Problem> {
+    let ApiRequest { gateway, caller, .. } = &request;
+    let ReadConsistency(consistency) = request.read_consistency().await?;
+    let id = parse_path_id(&request)?.resolve_parent_id(&caller.client);
     match SettlementListResponse::read_settlements(&caller.client, id, consistency).await? {
-        Ok(list) => gateway.list_budget.create_response(list),
+        Ok(list) => gateway.budgets.lists.create_response(list),
         Err(reason) => {
             let status = match reason {
                 RefusalReason::PaymentNotFound => StatusCode::NOT_FOUND,
@@ -106,15 +94,12 @@ pub(crate) async fn list_settlements(
     }
 }
 
-async fn settle_payment<T: SettlementRequest>(
-    caller: &Caller,
-    path: Result<Path<String>, PathRejection>,
-    key: IdempotencyKey,
-    json: &str,
-) -> SettleResponse {
+async fn settle_payment<T: SettlementRequest>(mut request: ApiRequest) -> SettleResponse {
+    let (key, body) = (request.take_key()?, request.read_text(PoolKind::Single).await?);
+    let caller = &request.caller;
     let (parent, key) =
-        (parse_path_id(path)?.resolve_parent_id(&caller.client), key.require_key("pay twice")?);
-    let settlement = parse_settlement::<T>(json, parent, key.id)?;
+        (parse_path_id(&request)?.resolve_parent_id(&caller.client), key.require_key("pay twice")?);
+    let settlement = parse_settlement::<T>(&body.text, parent, key.id)?;
     let response =
         SettlementResponse::submit_settlement(&caller.client, key.text, settlement).await;
     let mut detail = response.result.message.clone().unwrap_or_default();

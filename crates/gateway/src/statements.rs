@@ -1,8 +1,6 @@
 //! The routes that the indexer answers.
 
 use axum::Json;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
 use mergeledger_client::Consistency;
 use mergeledger_client::index::{IndexPage, Order, PageCursor, PageRequest, Period, check_period};
@@ -12,11 +10,12 @@ use mergeledger_types::{AccountId, BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::accounts::{parse_account_field, read_account};
+use crate::accounts::{parse_path_account, read_account};
 use crate::limits::MAX_PAGE_SIZE;
 use crate::openapi::IndexProblems;
 use crate::paging::{check_range, format_cursor, parse_cursor};
 use crate::reads::{ReadConsistency, ReadParameters, reject_future_block};
+use crate::request::ApiRequest;
 use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
@@ -124,15 +123,10 @@ pub(crate) struct EntryListResponse {
     params(("id" = String, Path), PeriodParameters, PageParameters, ReadParameters),
     responses((status = OK, description = "One page", body = EntryListResponse), IndexProblems)
 )]
-pub(crate) async fn list_entries(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
-    bounds: Result<Query<PeriodParameters>, QueryRejection>,
-    paging: Result<Query<PageParameters>, QueryRejection>,
-    consistency: ReadConsistency,
-) -> Result<Response, Problem> {
-    let (id, bounds) = (parse_account_field("id", &path?)?, bounds?);
+pub(crate) async fn list_entries(request: ApiRequest) -> Result<Response, Problem> {
+    let ApiRequest { gateway, caller, .. } = &request;
+    let consistency = request.read_consistency().await?;
+    let (id, bounds) = (parse_path_account(&request)?, request.parse_query::<PeriodParameters>()?);
     let period = Period {
         first_block: bounds.from_block.map(BlockNumber),
         last_block: bounds.to_block.map(BlockNumber),
@@ -140,16 +134,16 @@ pub(crate) async fn list_entries(
         end_time: parse_time_field("to_time", bounds.to_time.as_deref())?,
     };
     check_period(period)?;
-    reject_unreadable_account(&gateway, &caller, id).await?;
+    reject_unreadable_account(gateway, caller, id).await?;
     let lineage = gateway.index.get_lineage().await?;
-    let request = paging?.to_request(&gateway, lineage)?;
-    let min_block = wait_for_index(&gateway, request, consistency).await?;
-    let reservation = gateway.index_budget.reserve_page(request.limit).await?;
+    let request = request.parse_query::<PageParameters>()?.to_request(gateway, lineage)?;
+    let min_block = wait_for_index(gateway, request, consistency).await?;
+    let reservation = gateway.budgets.index.reserve_page(request.limit).await?;
     let page = gateway.index.list_entries(id, period, request, Some(min_block)).await?;
     if page.rows.is_empty() {
         read_account(
-            &gateway,
-            &caller,
+            gateway,
+            caller,
             id,
             Consistency::AtLeast(gateway.client.find_unskipped_block(page.block)),
         )
@@ -180,22 +174,20 @@ pub(crate) struct BalanceParameters {
     responses((status = OK, description = "The balance", body = BalanceResponse), IndexProblems)
 )]
 pub(crate) async fn get_past_balance(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    path: Result<Path<String>, PathRejection>,
-    query: Result<Query<BalanceParameters>, QueryRejection>,
+    request: ApiRequest,
 ) -> Result<Json<BalanceResponse>, Problem> {
-    let (id, query) = (parse_account_field("id", &path?)?, query?);
+    let ApiRequest { gateway, caller, .. } = &request;
+    let (id, query) = (parse_path_account(&request)?, request.parse_query::<BalanceParameters>()?);
     let end_time = parse_time_field("at_time", query.at_time.as_deref())?;
     let last_block = query.at_block.map(BlockNumber);
     if let Some(block) = last_block {
         reject_future_block(&gateway.client, "at_block", block).await?;
     }
-    reject_unreadable_account(&gateway, &caller, id).await?;
+    reject_unreadable_account(gateway, caller, id).await?;
     let period = Period { last_block, end_time, ..Period::default() };
     let answer = gateway.index.get_balance(id, period, last_block).await?;
     if answer.balance == 0 {
-        read_account(&gateway, &caller, id, Consistency::Current).await?;
+        read_account(gateway, caller, id, Consistency::Current).await?;
     }
     Ok(Json(BalanceResponse::new(id, answer)))
 }
@@ -226,19 +218,15 @@ pub(crate) struct PaymentListResponse {
     params(ReferenceParameters, PageParameters, ReadParameters),
     responses((status = OK, description = "One page", body = PaymentListResponse), IndexProblems)
 )]
-pub(crate) async fn find_payments(
-    State(gateway): State<SharedGateway>,
-    Extension(caller): Extension<Caller>,
-    query: Result<Query<ReferenceParameters>, QueryRejection>,
-    paging: Result<Query<PageParameters>, QueryRejection>,
-    consistency: ReadConsistency,
-) -> Result<Response, Problem> {
-    let reference = parse_reference(&query?.reference)
+pub(crate) async fn find_payments(request: ApiRequest) -> Result<Response, Problem> {
+    let ApiRequest { gateway, caller, .. } = &request;
+    let consistency = request.read_consistency().await?;
+    let reference = parse_reference(&request.parse_query::<ReferenceParameters>()?.reference)
         .map_err(|message| FieldError::new("reference", message))?;
     let lineage = gateway.index.get_lineage().await?;
-    let request = paging?.to_request(&gateway, lineage)?;
-    let min_block = wait_for_index(&gateway, request, consistency).await?;
-    let reservation = gateway.index_budget.reserve_page(request.limit).await?;
+    let request = request.parse_query::<PageParameters>()?.to_request(gateway, lineage)?;
+    let min_block = wait_for_index(gateway, request, consistency).await?;
+    let reservation = gateway.budgets.index.reserve_page(request.limit).await?;
     let page = gateway.index.find_reference(reference, request, Some(min_block)).await?;
     let next_cursor = format_next_cursor(lineage, &page);
     let actors = gateway.client.find_actors(page.rows.iter().map(|row| row.0.actor).max()).await?;

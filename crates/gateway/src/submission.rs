@@ -2,8 +2,7 @@
 //! operation's result to an HTTP status. Concurrent calls share the client's batches.
 
 use axum::Json;
-use axum::extract::FromRequestParts;
-use axum::http::{StatusCode, request::Parts};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 use mergeledger_client::SubmitResult;
 use mergeledger_schema::response::ResultResponse;
 use mergeledger_schema::{FieldError, OperationId};
@@ -23,13 +22,10 @@ impl IdempotencyKey {
         let format_message = || format!("missing header; without it, a retry could {retry_effect}");
         self.0.ok_or_else(|| FieldError::new(IDEMPOTENCY_KEY, format_message()))
     }
-}
 
-impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let mut values = parts.headers.get_all(IDEMPOTENCY_KEY).iter();
+    pub fn from_headers(headers: &HeaderMap) -> Result<Self, Problem> {
+        static NAME: HeaderName = HeaderName::from_static("idempotency-key");
+        let mut values = headers.get_all(&NAME).iter();
         let key = match (values.next(), values.next()) {
             (None, _) => return Ok(Self(None)),
             (Some(value), None) => parse_key(value.as_bytes()),

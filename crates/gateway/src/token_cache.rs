@@ -7,31 +7,33 @@
 //! The client's queue is under the same lease. So wherever an operation has waited, it is sent only
 //! while a fresh copy has its token.
 
-use std::collections::HashMap;
-use std::convert::Infallible;
-use std::num::NonZeroUsize;
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
+use foldhash::HashMap;
 use mergeledger_client::{Client, ClientError};
 use mergeledger_types::{Account, AccountId, Credential, Scope};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::{limits::TOKEN_LEASE, pacer::BatchPacer, token_lease::TokenLease};
+use crate::body_budget::{BodyBudgets, TokenBudget};
+use crate::{limits::TOKEN_LEASE, token_lease::TokenLease};
 
 /// Bounds the load that requests with unknown tokens can put on the cluster.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
 
+const RENEWAL_AGE: Duration = TOKEN_LEASE.checked_div(2).unwrap();
+
 /// A token, and the state that its requests share.
-#[derive(Clone)]
 pub(crate) struct Caller {
     pub secret_hash: [u8; 32],
     /// Has the token's scope, its own queue, and a fair share of the gateway's credit. It is closed
     /// when the token is revoked.
     pub client: Client,
-    pub pacer: Arc<BatchPacer>,
+    pub budget: Arc<TokenBudget>,
+    /// Held by the one batch that is being submitted in slices.
+    pub slice_lock: Arc<Mutex<()>>,
 }
 
 impl Caller {
@@ -55,48 +57,58 @@ fn is_expired(scope: &Scope) -> bool {
 #[derive(Clone)]
 pub(crate) struct TokenCache {
     client: Client,
-    node_core_count: Option<NonZeroUsize>,
+    budgets: BodyBudgets,
     snapshot: Arc<RwLock<TokenSnapshot>>,
     lease: Arc<TokenLease>,
     /// Held during a fetch, so that concurrent requests share it.
     fetch_lock: Arc<Mutex<()>>,
-    /// Held by the one pending write that renews the lease for all.
-    renewal_lock: Arc<Mutex<()>>,
+    renewal: Arc<std::sync::Mutex<Weak<LeaseRenewal>>>,
 }
+
+/// A task renews the lease while this exists.
+pub(crate) struct LeaseRenewal;
 
 #[derive(Default)]
 struct TokenSnapshot {
     /// When the fetch started.
     fetch_time: Option<Instant>,
-    callers: HashMap<[u8; 32], Caller>,
+    callers: HashMap<[u8; 32], Arc<Caller>>,
 }
 
 impl TokenCache {
-    pub fn new(client: Client, node_core_count: Option<NonZeroUsize>) -> Self {
-        let (snapshot, lease, fetch_lock, renewal_lock) = Default::default();
-        Self { client, node_core_count, snapshot, lease, fetch_lock, renewal_lock }
+    pub fn new(client: Client, budgets: BodyBudgets) -> Self {
+        let (snapshot, lease, fetch_lock, renewal) = Default::default();
+        Self { client, budgets, snapshot, lease, fetch_lock, renewal }
     }
 
-    pub async fn find_caller(&self, secret_hash: &[u8; 32]) -> Result<Option<Caller>, ClientError> {
+    /// After `None`, only [`Self::find_caller`] can decide.
+    pub fn find_cached_caller(&self, secret_hash: &[u8; 32], now: Instant) -> Option<Arc<Caller>> {
+        let (fetch_time, caller) = self.read_snapshot(secret_hash);
+        let age = now.saturating_duration_since(fetch_time?);
+        let caller = caller.filter(|_| age < TOKEN_LEASE)?;
+        if age > RENEWAL_AGE {
+            self.renew_in_background();
+        }
+        Some(caller)
+    }
+
+    pub async fn find_caller(
+        &self,
+        secret_hash: &[u8; 32],
+    ) -> Result<Option<Arc<Caller>>, ClientError> {
         let arrival_time = Instant::now();
-        if let (Some(fetch_time), Some(caller)) = self.read_snapshot(secret_hash) {
-            let age = arrival_time.saturating_duration_since(fetch_time);
-            if age < TOKEN_LEASE {
-                self.renew_in_background();
-                return Ok(Some(caller));
-            }
+        if let Some(caller) = self.find_cached_caller(secret_hash, arrival_time) {
+            return Ok(Some(caller));
         }
         // The token may be newer than the snapshot, so only a later fetch can reject it.
         let fetch = timeout(self.client.get_timeout(), self.fetch_after(arrival_time));
-        Box::pin(fetch).await.map_err(|_| ClientError::Timeout)??;
+        fetch.await.map_err(|_| ClientError::Timeout)??;
         Ok(self.read_snapshot(secret_hash).1)
     }
 
     /// Returns whether a token that [`Self::find_caller`] accepted for a request is still valid.
     pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
-        // The boxes keep these rare and large futures out of every request's.
-        let quorum_read = async { Box::pin(self.client.get_quorum_config()).await };
-        if self.lease.confirm_config(quorum_read).await {
+        if self.lease.confirm_config(self.client.get_quorum_config()).await {
             let config = self.client.get_cached_config();
             return Ok(config.tokens.iter().any(|token| {
                 token.secret_hash == *secret_hash && !is_expired(&token.get_scope())
@@ -114,16 +126,30 @@ impl TokenCache {
         self.fetch_after(Instant::now()).await
     }
 
-    /// Renews the lease until the future is dropped.
-    pub async fn maintain_lease(&self) -> Infallible {
-        let _guard = self.renewal_lock.lock().await;
-        loop {
-            sleep(MIN_FETCH_INTERVAL).await;
+    /// Renews the lease until the result is dropped.
+    pub fn maintain_lease(&self) -> Arc<LeaseRenewal> {
+        let mut current = self.renewal.lock().expect("no holder of the lock panics");
+        current.upgrade().unwrap_or_else(|| {
+            let renewal = Arc::new(LeaseRenewal);
+            *current = Arc::downgrade(&renewal);
+            tokio::spawn(self.clone().renew_periodically(Arc::downgrade(&renewal)));
+            renewal
+        })
+    }
+
+    /// Each pending write maintains the lease.
+    pub fn has_pending_writes(&self) -> bool {
+        self.renewal.lock().expect("no holder of the lock panics").strong_count() > 0
+    }
+
+    async fn renew_periodically(self, renewal: Weak<LeaseRenewal>) {
+        while renewal.strong_count() > 0 {
             self.renew_in_background();
+            sleep(MIN_FETCH_INTERVAL).await;
         }
     }
 
-    fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Caller>) {
+    fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Arc<Caller>>) {
         let snapshot = self.lock_snapshot();
         let caller = snapshot.callers.get(secret_hash).filter(|it| !is_expired(it.get_scope()));
         (snapshot.fetch_time, caller.cloned())
@@ -133,10 +159,10 @@ impl TokenCache {
         self.snapshot.read().expect("no holder of the lock panics")
     }
 
-    /// Starts a fetch if half of the lease has passed.
+    /// Starts a fetch if the snapshot is older than [`RENEWAL_AGE`].
     fn renew_in_background(&self) {
         let fetch_time = self.lock_snapshot().fetch_time;
-        if fetch_time.is_none_or(|time| time.elapsed() > TOKEN_LEASE / 2)
+        if fetch_time.is_none_or(|time| time.elapsed() > RENEWAL_AGE)
             && let Ok(guard) = self.fetch_lock.clone().try_lock_owned()
         {
             // After a failure the lease expires, and the next request reports the error.
@@ -182,16 +208,17 @@ impl TokenCache {
             .collect();
         let callers = config.tokens.iter().map(|token| {
             let secret_hash = token.secret_hash;
-            let (client, pacer) = match snapshot.callers.remove(&secret_hash) {
-                Some(caller) => (caller.client, caller.pacer),
+            let (client, budget, slice_lock) = match snapshot.callers.remove(&secret_hash) {
+                Some(old) => (old.client.clone(), old.budget.clone(), old.slice_lock.clone()),
                 None => {
-                    (self.client.create_caller(), Arc::new(BatchPacer::new(self.node_core_count)))
+                    let budget = self.budgets.create_token_budget(secret_hash);
+                    (self.client.create_caller(), budget, Arc::default())
                 }
             };
             // During an upgrade, a token has no actor yet.
             let actor = actor_ids.get(&token.name).copied().unwrap_or_default();
             let client = client.with_token(actor, token.get_scope());
-            (secret_hash, Caller { secret_hash, client, pacer })
+            (secret_hash, Arc::new(Caller { secret_hash, client, budget, slice_lock }))
         });
         let new_snapshot =
             TokenSnapshot { fetch_time: Some(fetch_time), callers: callers.collect() };

@@ -54,17 +54,17 @@ impl Authorizer {
         self.find_certificate(principal, context).map_or(ActorId::NONE, |(actor, _)| actor)
     }
 
-    /// Returns the scope of the token for which a gateway, with `gateway_scope`, submits a batch.
-    pub fn find_token_scope<'a>(
+    /// Checks the token for which a gateway, with `gateway_scope`, submits a batch.
+    pub fn check_token(
         &self,
         gateway_scope: &Scope,
         actor: ActorId,
-        context: &'a Context,
-    ) -> Result<&'a Scope, Rejection> {
+        context: &Context,
+    ) -> Result<(), Rejection> {
         gateway_scope.check_action(Action::Admin).map_err(Rejection::Forbidden)?;
-        let scope = self.find_valid_scope(actor, context)?;
+        self.find_valid_scope(actor, context)?;
         match context.feed.config.audit_log.actors.find_actor(actor).map(|it| &it.credential) {
-            Some(Credential::Token { .. }) => Ok(scope),
+            Some(Credential::Token { .. }) => Ok(()),
             _ => Err(Rejection::Invalid(format!("the batch's actor {actor} is not a token"))),
         }
     }

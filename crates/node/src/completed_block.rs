@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mergeledger_executor::{BlockResults, BlockStatistics, Outbox};
+use mergeledger_executor::{BlockStatistics, Outbox};
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::cut::StreamRange;
-use mergeledger_protocol::decisions::EntryDecisions;
+use mergeledger_protocol::decisions::{EncodedExceptions, EntryDecisions};
 use mergeledger_protocol::digest::ShardDigest;
-use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId};
+use mergeledger_protocol::peer::EntryId;
+use mergeledger_types::{BlockNumber, Outcome, PaymentId};
 
 /// An operation's index, and its result other than a plain commit.
 type Exception = (u32, OperationResult);
@@ -17,10 +18,11 @@ type Exception = (u32, OperationResult);
 /// What the event loop needs of a block, whether it was executed or applied from effects.
 pub(crate) struct CompletedBlock {
     pub block: BlockNumber,
-    pub layout: BlockLayout,
+    pub ranges: Vec<StreamRange>,
     pub leg_count: usize,
-    pub exceptions: Vec<(u32, OperationResult)>,
-    pub skipped_indices: Vec<u32>,
+    pub entries: Vec<EntryDecisions>,
+    /// Those of `entries` with an operation that has no outcome yet.
+    pub undecided_entry_ids: Vec<EntryId>,
     /// For the cross-check.
     pub sampled_ids: Vec<PaymentId>,
     pub resolved: Vec<(PaymentId, Outcome)>,
@@ -47,8 +49,8 @@ impl CompletedBlock {
 
 /// The results of an unfinished block, after one of its grant rounds.
 pub(crate) struct EarlyResults {
-    pub layout: BlockLayout,
-    pub results: BlockResults,
+    pub entries: Vec<EntryDecisions>,
+    pub resolved: Vec<(PaymentId, Outcome)>,
     /// For the next block, after the last possible grant round.
     pub deferred_demands: Option<Outbox>,
 }
@@ -62,38 +64,42 @@ pub(crate) struct BlockLayout {
 }
 
 impl BlockLayout {
-    /// Returns the part of a block's `exceptions` and `skipped_indices` for each entry of `writer`.
-    /// Omits an entry whose part equals that of `previous_exceptions`.
-    pub fn select_entries(
+    /// Returns each entry's part of a block's `exceptions` and `skipped_indices`.
+    pub fn divide_results(
         &self,
-        writer: NodeId,
-        (exceptions, previous_exceptions): (&[Exception], Option<&[Exception]>),
+        exceptions: &[Exception],
         skipped_indices: &[u32],
     ) -> Vec<EntryDecisions> {
-        let ids = self.ranges.iter().flat_map(StreamRange::iter_entry_ids);
         let find_skipped = |offset| skipped_indices.partition_point(|&index| index < offset);
-        let create_entry = |(index, id)| {
-            let start: u32 = self.entry_offsets[index];
-            let end = self.entry_offsets.get(index + 1).copied().unwrap_or(u32::MAX);
-            let exceptions = slice_exceptions(exceptions, start..end);
-            if previous_exceptions.is_some_and(|it| slice_exceptions(it, start..end) == exceptions)
-            {
-                return None;
-            }
+        let create_entry = |(id, Range { start, end })| {
             let skipped = &skipped_indices[find_skipped(start)..find_skipped(end)];
-            Some(EntryDecisions {
+            EntryDecisions {
                 id,
-                exceptions: exceptions
-                    .iter()
-                    .map(|&(index, result)| (index - start, result))
-                    .collect(),
+                exceptions: EncodedExceptions::encode(
+                    slice_exceptions(exceptions, start..end),
+                    start,
+                ),
                 skipped_indices: skipped.iter().map(|index| index - start).collect(),
-            })
+            }
         };
-        ids.enumerate()
-            .filter(|(_, id)| id.stream.writer == writer)
-            .filter_map(create_entry)
-            .collect()
+        let mut entries = Vec::with_capacity(self.entry_offsets.len());
+        entries.extend(self.iter_entries().map(create_entry));
+        entries
+    }
+
+    pub fn list_undecided_entries(&self, exceptions: &[Exception]) -> Vec<EntryId> {
+        let is_deferred = |exception: &Exception| exception.1 == OperationResult::Deferred;
+        let select_entry = |(id, indices)| {
+            slice_exceptions(exceptions, indices).iter().any(is_deferred).then_some(id)
+        };
+        self.iter_entries().filter_map(select_entry).collect()
+    }
+
+    /// Yields each entry with a range that contains exactly its positions in the block.
+    fn iter_entries(&self) -> impl Iterator<Item = (EntryId, Range<u32>)> {
+        let ends = self.entry_offsets.iter().skip(1).copied().chain([u32::MAX]);
+        let positions = self.entry_offsets.iter().zip(ends).map(|(&start, end)| start..end);
+        self.ranges.iter().flat_map(StreamRange::iter_entry_ids).zip(positions)
     }
 }
 

@@ -8,8 +8,6 @@ use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, OperationTable, ShardId};
 
-use crate::congestion::CongestionControl;
-
 use crate::history_backlog::HistoryBacklog;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
@@ -29,7 +27,6 @@ pub(crate) struct Context {
     pub log: LogWriter,
     pub store: Store,
     pub history_backlog: HistoryBacklog,
-    pub congestion: CongestionControl,
     pub execution_fault: Option<ExecutionFault>,
     pub outgoing: Outgoing,
     pub snapshot_throttle: SnapshotThrottle,

@@ -1,11 +1,13 @@
 //! The steps from accepted batches to a report for the next cut: the flush, which starts the ID
 //! check, the append to the streams, and the report. [`FlushSchedule`] says when each is due.
 
-use mergeledger_protocol::flow::LoadReport;
+use std::time::Duration;
+
+use mergeledger_protocol::flow::{ClusterLoad, LoadReport};
 use mergeledger_sequencer::Sequencer;
 
 use crate::context::Context;
-use crate::ingest::{Flush, FlushSchedule, Intake};
+use crate::ingest::{Flush, FlushSchedule, Intake, PeriodInputs, UnfinishedCost};
 use crate::replica::Replica;
 use crate::replica_set::ReplicaSet;
 use crate::requests::RequestHandler;
@@ -16,7 +18,7 @@ pub(crate) fn flush_due_batches(
     schedule: &mut FlushSchedule,
     requests: &mut RequestHandler,
     replicas: &mut ReplicaSet,
-    admission_limit: u64,
+    cluster_load: ClusterLoad,
     trace: &mut TraceRing,
     context: &mut Context,
 ) {
@@ -27,12 +29,13 @@ pub(crate) fn flush_due_batches(
         requests.has_unreported_batches = false;
     }
     if flush == Some(Flush::Deadline) && requests.credits.is_period_due(context.now) {
-        context.congestion.start_period(replicas.iter().map(Replica::get_uncertified_bytes).sum());
-        let cost =
-            replicas.get_uncut_cost() + requests.load_meter.sum_costs_after(context.feed.watermark);
-        let limit = admission_limit as f64 * context.history_backlog.get_admission_ratio();
-        let local_limit = limit.min(context.congestion.get_admission_limit()) as u64;
-        requests.credits.start_period(context.now, [admission_limit, local_limit], cost);
+        record_admission_progress(requests, replicas, context);
+        let inputs = PeriodInputs {
+            cluster_load,
+            block_time: Duration::from_micros(context.feed.find_block_time_micros().unwrap_or(0)),
+            memory_ratio: context.history_backlog.get_admission_ratio(),
+        };
+        requests.credits.start_period(context.now, inputs);
     }
     if flush.is_some() || requests.unflushed_bytes >= context.limits.early_flush_bytes {
         requests.unflushed_bytes = 0;
@@ -41,6 +44,21 @@ pub(crate) fn flush_due_batches(
             schedule.schedule_append(context.now);
         }
     }
+}
+
+pub(crate) fn record_admission_progress(
+    requests: &mut RequestHandler,
+    replicas: &ReplicaSet,
+    context: &Context,
+) {
+    requests.credits.record_progress(context.now, || {
+        let verified_block = replicas.iter().map(Replica::get_verified_block).min();
+        let block = context.feed.watermark.max(verified_block.unwrap_or_default());
+        UnfinishedCost {
+            total: replicas.get_uncut_cost() + requests.load_meter.sum_costs_after(block),
+            uncertified: replicas.iter().map(|replica| replica.get_uncertified_cost(context)).sum(),
+        }
+    });
 }
 
 pub(crate) fn append_due_batches(
@@ -76,10 +94,8 @@ pub(crate) fn send_due_report(
         let reports = replicas.iter().filter_map(|replica| replica.create_report(context));
         let [active_credentials, limited_credentials] = requests.credits.summarize_credentials();
         let load = LoadReport {
-            lag: replicas.get_progress(context).lag,
-            last_block: requests.load_meter.get_reported_load(),
             processing_time: requests.load_meter.find_processing_time(),
-            demand: requests.credits.sum_demands(),
+            sustained_cost: requests.credits.get_sustained_cost(),
             active_credentials,
             limited_credentials,
         };

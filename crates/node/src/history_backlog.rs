@@ -14,9 +14,6 @@ use mergeledger_types::{BlockNumber, MonotonicTime};
 
 use crate::NodeLimits;
 
-/// Keeps commits going while the backlog drains.
-const MIN_ADMISSION_RATIO: f64 = 1.0 / 32.0;
-
 #[derive(Default)]
 pub(crate) struct HistoryBacklog {
     /// The backlog as a fraction of its limit.
@@ -70,9 +67,9 @@ impl HistoryBacklog {
         self.fill_ratio >= 1.0
     }
 
-    /// Returns the fraction of the admission limit that the node may use.
+    /// Returns the fraction of its window's credit that the node may use. Minimum credits remain at 0.
     pub fn get_admission_ratio(&self) -> f64 {
-        (2.0 * (1.0 - self.fill_ratio.max(self.retained_ratio))).clamp(MIN_ADMISSION_RATIO, 1.0)
+        (2.0 * (1.0 - self.fill_ratio.max(self.retained_ratio))).clamp(0.0, 1.0)
     }
 }
 
@@ -104,7 +101,7 @@ mod tests {
     fn excess_of_the_id_window_lowers_the_admission_and_stops_no_block() {
         let (mut backlog, limits) = (HistoryBacklog::default(), NodeLimits::default());
         backlog.set_byte_count(0, limits.max_history_backlog_bytes, &limits);
-        assert_eq!(backlog.get_admission_ratio(), MIN_ADMISSION_RATIO);
+        assert_eq!(backlog.get_admission_ratio(), 0.0);
         assert!(!backlog.is_full() && !backlog.is_behind());
     }
 }

@@ -1,11 +1,17 @@
 //! Blocking work that the node hands to its driver.
 
+use std::time::Duration;
+
 use mergeledger_types::{AssetId, ShardId};
 
 use crate::archive::ArchiveEvent;
-use crate::lane::{Lane, ShardWork};
+use crate::lane::{Lane, ShardWork, Work};
 use crate::log::LogWriteResult;
 use crate::replica::ReplicaEvent;
+
+/// The CPU time of a task without input, and of each KiB of its input. See `journal/inline-jobs.md`.
+const TASK_DURATION: Duration = Duration::from_micros(5);
+const INPUT_KIB_DURATION: Duration = Duration::from_micros(5);
 
 /// The restored balances minus their supply, by asset, or an error for an operator.
 pub type RestoreResult = Result<Vec<(AssetId, i64)>, String>;
@@ -19,7 +25,11 @@ pub struct Job {
     pub partial_result_bytes: usize,
 }
 
-pub struct Task(Box<dyn FnOnce() -> Completion + Send>);
+pub struct Task {
+    work: Work<Completion>,
+    /// See [`ShardWork::nonblocking_bytes`].
+    nonblocking_bytes: Option<usize>,
+}
 
 pub struct TaskResult(pub(crate) Completion);
 
@@ -41,6 +51,13 @@ pub(crate) enum Completion {
 }
 
 impl Job {
+    /// Returns the CPU time of all tasks, or `None` if one of them may block.
+    pub fn estimate_duration(&self) -> Option<Duration> {
+        let byte_count = self.tasks.iter().map(|it| it.nonblocking_bytes).sum::<Option<usize>>()?;
+        let kib_count = u32::try_from(byte_count >> 10).ok()?;
+        Some(TASK_DURATION * self.tasks.len() as u32 + INPUT_KIB_DURATION * kib_count)
+    }
+
     /// Runs the tasks in sequence.
     pub fn run(self) -> JobResult {
         JobResult {
@@ -53,22 +70,22 @@ impl Job {
 
 impl Task {
     pub(crate) fn new(work: impl FnOnce() -> Completion + Send + 'static) -> Self {
-        Self(Box::new(work))
+        Self { work: Box::new(work), nonblocking_bytes: None }
     }
 
     pub fn run(self) -> TaskResult {
-        TaskResult((self.0)())
+        TaskResult((self.work)())
     }
 }
 
 impl From<ShardWork<ReplicaEvent>> for Task {
-    fn from(ShardWork { shard, work }: ShardWork<ReplicaEvent>) -> Self {
-        Self::new(move || Completion::Replica(shard, work()))
+    fn from(ShardWork { shard, work, nonblocking_bytes }: ShardWork<ReplicaEvent>) -> Self {
+        Self { work: Box::new(move || Completion::Replica(shard, work())), nonblocking_bytes }
     }
 }
 
 impl From<ShardWork<ArchiveEvent>> for Task {
-    fn from(ShardWork { shard, work }: ShardWork<ArchiveEvent>) -> Self {
+    fn from(ShardWork { shard, work, .. }: ShardWork<ArchiveEvent>) -> Self {
         Self::new(move || Completion::Archive(shard, Box::new(work())))
     }
 }

@@ -8,6 +8,8 @@ pub(crate) type Work<Event> = Box<dyn FnOnce() -> Event + Send>;
 pub(crate) struct ShardWork<Event> {
     pub shard: ShardId,
     pub work: Work<Event>,
+    /// The size of the input, if `work` is expected to wait neither for the disk nor for a lock.
+    pub nonblocking_bytes: Option<usize>,
 }
 
 /// The jobs of [`Lane::ArchiveRead`] that may be in flight. The driver needs a thread for each.

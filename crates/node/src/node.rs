@@ -17,12 +17,13 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, 
 
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer, confirm_checkpoints};
-use crate::congestion::CongestionControl;
 use crate::context::{Context, ExecutionFault};
 use crate::data_directory::{DataDirectory, check_compatibility};
 use crate::divergence::DivergenceExit;
 use crate::exchange::Exchange;
-use crate::flush_cycle::{append_due_batches, flush_due_batches, send_due_report};
+use crate::flush_cycle::{
+    append_due_batches, flush_due_batches, record_admission_progress, send_due_report,
+};
 use crate::history_backlog::HistoryBacklog;
 use crate::identity::Identity;
 use crate::ingest::{Credits, FlushSchedule, Intake};
@@ -42,6 +43,9 @@ use crate::status::collect_status;
 use crate::throttle::SnapshotThrottle;
 use crate::trace::TraceRing;
 use crate::{LinkBacklog, NodeError, NodeLimits};
+
+/// Clients stay for longer only if no other node serves them.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(1);
 
 pub struct NodeOptions {
     pub node: NodeId,
@@ -100,6 +104,8 @@ pub struct Node {
     next_tick: MonotonicTime,
     input_kind: InputKind,
     divergence_exit: Option<DivergenceExit>,
+    /// `None` before a shutdown.
+    drain_deadline: Option<MonotonicTime>,
 }
 
 impl Node {
@@ -145,12 +151,12 @@ impl Node {
             next_tick: now,
             input_kind: InputKind::Nothing,
             divergence_exit: None,
+            drain_deadline: None,
             context: Context {
                 node,
                 now,
                 hash_seed,
                 limits,
-                congestion: CongestionControl::new(genesis.get_timing().control_period),
                 feed: SequencerView::new(genesis),
                 log,
                 store,
@@ -265,6 +271,9 @@ impl Node {
                                 outboxes_by_round.entry(round).or_default().push((shard, outbox));
                             }
                         }
+                        Some(ReplicaOutput::LegacyReads(reads)) => {
+                            self.requests.legacy_reads.extend(reads)
+                        }
                         Some(ReplicaOutput::Scrubbed(step)) => {
                             self.replicas.record_scrub_step(&step, &mut self.context)
                         }
@@ -322,7 +331,7 @@ impl Node {
         }
 
         Ok(Outputs {
-            peer_frames: self.context.outgoing.take_peer_frames(lineage),
+            peer_frames: self.context.outgoing.take_peer_frames(now, lineage),
             response_frames: create_response_frames(
                 lineage,
                 &mut self.requests.credits,
@@ -338,7 +347,7 @@ impl Node {
 
     pub fn get_status(&self) -> NodeStatus {
         collect_status(
-            &self.replicas,
+            (&self.replicas, &self.requests.credits),
             &self.sequencer,
             &self.exchange,
             &self.archiver,
@@ -427,11 +436,20 @@ impl Node {
     /// Prepares a clean stop. The driver should go on polling until its frames and jobs are done.
     pub fn begin_shutdown(&mut self, now: MonotonicTime) {
         self.sequencer.hand_over_vote(now);
+        self.replicas.is_stopping = true;
+        self.drain_deadline.get_or_insert(now + MAX_DRAIN_DURATION);
     }
 
-    /// Returns whether a stopping node still looks for the recipient of its vote.
-    pub fn is_handover_pending(&self) -> bool {
+    /// Returns whether a stopping node still looks for the recipient of its vote, or has batches that
+    /// their clients would otherwise resend for a later block.
+    pub fn is_shutdown_pending(&self) -> bool {
+        let has_batches = || {
+            self.requests.has_unreported_batches
+                || self.replicas.get_uncut_cost() > 0
+                || self.replicas.awaits_decisions()
+        };
         self.sequencer.is_handover_pending()
+            || self.drain_deadline.is_some_and(|time| self.context.now < time && has_batches())
     }
 
     fn get_next_deadline(&self) -> MonotonicTime {
@@ -448,7 +466,7 @@ impl Node {
             schedule,
             requests,
             replicas,
-            sequencer.get_admission_limit(),
+            sequencer.get_cluster_load(),
             trace,
             context,
         );
@@ -496,18 +514,13 @@ impl Node {
     fn measure_load(&mut self) {
         let (meter, now) = (&mut self.requests.load_meter, self.context.now);
         if let Some(block) = self.replicas.find_finished_block()
-            && block > meter.get_last_load().block
+            && block > meter.get_finished_block()
         {
             let latency = self.context.feed.get_min_block_age(block, now);
-            self.requests.credits.record_block_latency(now, latency);
-            meter.record_finished_block(
-                now,
-                block,
-                latency,
-                self.context.feed.find_cap_window(block),
-            );
+            self.requests.credits.frames.record_block_latency(latency);
+            let cost = meter.record_finished_block(block);
             self.schedule.handle_finished_block(block);
-            self.trace.record_finish(now, meter.get_last_load());
+            self.trace.record_finish(now, block, cost);
         }
     }
 
@@ -580,7 +593,11 @@ impl Node {
             !context.feed.is_registered() || update.config.version != context.feed.config.version;
         if update.last_block > context.feed.last_block {
             tracing::trace!(block = %update.last_block, watermark = %update.watermark, "received a cut");
-            self.schedule.handle_cuts(context.now, update, self.sequencer.get_report_delay());
+            context.outgoing.round_trips.update_rows(context.node, &context.feed);
+            let (round_trips, relay_delay) =
+                (&context.outgoing.round_trips, self.sequencer.get_report_delay());
+            self.sequencer.set_max_round_trip(round_trips.get_max_round_trip());
+            self.schedule.handle_cuts(context.now, update, relay_delay, round_trips);
         }
         update.cuts.iter().for_each(|cut| self.trace.record_cut(context.now, cut));
         let slack = context.get_execution_slack();
@@ -595,7 +612,7 @@ impl Node {
         let cut_cost = uncut_cost.saturating_sub(self.replicas.get_uncut_cost());
         self.requests.load_meter.record_cuts(&context.feed, &blocks, cut_cost);
         if is_new_config {
-            self.requests.credits.has_early_cuts =
+            self.requests.credits.frames.has_early_cuts =
                 update.config.find_early_cut_interval().is_some();
             self.replicas.iter_mut().for_each(|replica| replica.update_votes(context));
         }
@@ -607,13 +624,15 @@ impl Node {
         let context = &mut self.context;
         self.next_tick = context.now + context.limits.tick_interval;
         self.requests.control.expire_requests(context);
+        record_admission_progress(&mut self.requests, &self.replicas, context);
         // A follower finishes every block late, and no client waits for it.
-        if !context.is_following()
-            && self.replicas.iter().any(|replica| replica.is_execution_slow(context))
-        {
-            context.snapshot_throttle.record_slow_execution();
-        }
-        context.snapshot_throttle.start_due_interval(context.now, context.log.get_written_bytes());
+        let is_slow = !context.is_following()
+            && self.replicas.iter().any(|replica| replica.is_execution_slow(context));
+        context.snapshot_throttle.handle_tick(
+            context.now,
+            is_slow,
+            context.log.get_written_bytes(),
+        );
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
         let table_bytes = self.replicas.iter().map(|it| it.get_account_table_bytes()).sum();
         context

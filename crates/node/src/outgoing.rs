@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use mergeledger_protocol::client::{Answer, ArchiveReadState, Rejection, RequestId, Response};
+use mergeledger_protocol::client::{ArchiveReadState, Rejection, RequestId, Response};
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
-use mergeledger_types::{Lineage, NodeId, ShardId};
+use mergeledger_types::{Lineage, MonotonicTime, NodeId, ShardId};
 
 use crate::links::Links;
+use crate::round_trips::RoundTrips;
 
 /// A frame ends with the message that reaches this size, so that parallel connections share a burst.
 pub(crate) const TARGET_FRAME_BYTES: usize = 192 << 10;
@@ -25,6 +26,7 @@ pub(crate) struct ReplyAddress {
 pub(crate) struct Outgoing {
     node: NodeId,
     pub links: Links,
+    pub round_trips: RoundTrips,
     /// What the node sends to itself, so that no role treats its own shards specially.
     local_messages: Vec<PeerMessage>,
     peer_messages: FrameBuilder<NodeId, PeerMessage>,
@@ -36,6 +38,7 @@ impl Outgoing {
         Self {
             node,
             links: Links::default(),
+            round_trips: RoundTrips::default(),
             local_messages: Vec::new(),
             peer_messages: FrameBuilder::default(),
             responses: FrameBuilder::default(),
@@ -61,7 +64,7 @@ impl Outgoing {
     }
 
     pub fn send_response(&mut self, address: ReplyAddress, response: Response) {
-        let byte_count = estimate_response_bytes(&response);
+        let byte_count = response.estimate_encoded_bytes();
         self.responses.push_item(address.connection, byte_count, (address.request, response));
     }
 
@@ -95,11 +98,19 @@ impl Outgoing {
         }
     }
 
-    pub fn take_peer_frames(&mut self, lineage: Option<Lineage>) -> Vec<(NodeId, PeerFrame)> {
-        self.peer_messages
-            .take_frames(|_, _| true)
-            .map(|(peer, messages)| (peer, PeerFrame { lineage, messages }))
-            .collect()
+    pub fn take_peer_frames(
+        &mut self,
+        now: MonotonicTime,
+        lineage: Option<Lineage>,
+    ) -> Vec<(NodeId, PeerFrame)> {
+        let create_frame = |(peer, mut messages): (_, Vec<PeerMessage>)| {
+            // Beside bulk messages alone, a timestamp could need a control frame of its own.
+            if messages.iter().any(PeerMessage::is_control) {
+                self.round_trips.append_messages(now, peer, &mut messages);
+            }
+            (peer, PeerFrame { lineage, messages })
+        };
+        self.peer_messages.take_frames(|_, _| true).map(create_frame).collect()
     }
 
     /// A frame that is neither full nor due stays open, and collects further responses.
@@ -151,7 +162,7 @@ fn estimate_message_bytes(message: &PeerMessage) -> usize {
         PeerMessage::Exchange(bundle) | PeerMessage::Relay { bundle, .. } => {
             bundle.payload.len() + 3 * bundle.layout.len()
         }
-        PeerMessage::Subscribe(_) => 0,
+        PeerMessage::Subscribe(_) | PeerMessage::Timestamp(_) | PeerMessage::Echo { .. } => 0,
         PeerMessage::Replica { message, .. } => match message {
             ReplicaMessage::Entries(entries) => {
                 entries.iter().map(|entry| entry.batches.len()).sum()
@@ -165,42 +176,10 @@ fn estimate_message_bytes(message: &PeerMessage) -> usize {
                 .sum(),
             ReplicaMessage::SnapshotChunk(bytes) => bytes.len(),
             ReplicaMessage::Decisions(decisions) => {
-                decisions.entries.iter().map(|entry| 8 * entry.exceptions.len()).sum()
+                decisions.entries.iter().map(|entry| entry.exceptions.get_byte_count()).sum()
             }
             _ => 0,
         },
-    };
-    bulk_bytes + 32
-}
-
-fn estimate_response_bytes(response: &Response) -> usize {
-    let bulk_bytes = match response {
-        Response::Executed { exceptions, .. } => 24 * exceptions.len(),
-        Response::Resolved { outcomes } | Response::Replayed { outcomes } => 24 * outcomes.len(),
-        Response::Answer { answer, .. } => match answer {
-            Answer::Accounts(accounts) => 64 * accounts.len(),
-            Answer::AccountPage { accounts, .. } => 64 * accounts.len(),
-            Answer::Payments(payments) => 256 * payments.len(),
-            Answer::Settlements(payments) => {
-                payments.iter().flatten().map(|it| 256 * (1 + it.settlements.len())).sum()
-            }
-            Answer::ExportedBlocks { blocks, .. } => {
-                blocks.iter().map(|block| block.batches.len()).sum()
-            }
-            Answer::Pinned | Answer::Summary(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
-                0
-            }
-        },
-        Response::Config(config) => 32 * (config.shards.len() + config.nodes.len()),
-        Response::Status(_) | Response::Restore(_) => 512,
-        Response::ArchiveRead { indices, .. } => 2 * indices.len(),
-        Response::Trace(traces) => 64 * traces.len(),
-        Response::AuditLog(events) => 256 * events.len(),
-        Response::CurrentBlock(_)
-        | Response::Administered
-        | Response::CommandOutdated
-        | Response::Pong
-        | Response::Rejected(_) => 0,
     };
     bulk_bytes + 32
 }

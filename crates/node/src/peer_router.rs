@@ -38,6 +38,13 @@ impl PeerRouter<'_> {
             PeerMessage::Subscribe(subscription) => {
                 self.exchange.handle_subscription(from, subscription, context)
             }
+            PeerMessage::Timestamp(timestamp) => {
+                context.outgoing.round_trips.handle_timestamp(context.now, from, timestamp)
+            }
+            PeerMessage::Echo { timestamp, hold_duration } => context
+                .outgoing
+                .round_trips
+                .handle_echo(context.now, from, timestamp, hold_duration),
             PeerMessage::Replica { shard, message } => {
                 let Some(replica) = self.replicas.find_replica(shard) else { return };
                 match message {

@@ -7,6 +7,7 @@ use std::cell::Cell;
 
 use mergeledger_executor::BlockResults;
 use mergeledger_protocol::client::OperationResult;
+use mergeledger_protocol::decisions::{EncodedExceptions, EntryDecisions};
 use mergeledger_protocol::peer::ExchangeBundle;
 use mergeledger_types::BlockNumber;
 
@@ -94,6 +95,13 @@ pub(crate) fn inject_early_results(mut results: BlockResults) -> BlockResults {
         results.exceptions.retain(|entry| entry.1 != OperationResult::Deferred);
     }
     results
+}
+
+/// Implements [`PlantedBug::SiblingDecisionsOmitUndecided`].
+pub(crate) fn omit_undecided_operations(entry: &mut EntryDecisions) {
+    let mut exceptions = entry.exceptions.decode().expect("the simulator corrupts no frame");
+    exceptions.retain(|exception| exception.1 != OperationResult::Deferred);
+    entry.exceptions = EncodedExceptions::encode(&exceptions, 0);
 }
 
 /// Implements [`PlantedBug::ReplyOmitsSkippedOperations`].

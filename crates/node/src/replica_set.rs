@@ -35,6 +35,8 @@ pub(crate) struct ReplicaSet {
     /// The shard of the last archive read, and whether that was a query.
     last_archive_read_queue: (ShardId, bool),
     scrub: Scrub,
+    /// Clients are to prefer other nodes, because this one is about to exit.
+    pub is_stopping: bool,
 }
 
 impl ReplicaSet {
@@ -47,6 +49,7 @@ impl ReplicaSet {
             next_background_search_time: MonotonicTime::default(),
             last_archive_read_queue: Default::default(),
             scrub,
+            is_stopping: false,
         }
     }
 
@@ -99,7 +102,11 @@ impl ReplicaSet {
     pub fn get_serving_progress(&self, context: &Context) -> NodeProgress {
         let last_cut_block = context.feed.last_block;
         // A node without replicas still forwards current-block requests and commands.
-        let lag = if can_report(context) { LagState::Current } else { LagState::Lagging };
+        let lag = match (can_report(context), self.is_stopping) {
+            (false, _) => LagState::Lagging,
+            (true, true) => LagState::Recovering,
+            (true, false) => LagState::Current,
+        };
         let mut progress = NodeProgress { lag, last_cut_block, finished_block: last_cut_block };
         for replica in self.iter().filter(|replica| replica.is_active()) {
             progress.lag = progress.lag.max(replica.get_lag_state(context));

@@ -1,18 +1,18 @@
 //! Checks each client request and hands it to the role that answers it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::{LedgerEnd, LedgerState};
 use mergeledger_protocol::audit_log::MAX_AUDIT_PAGE_SIZE;
 use mergeledger_protocol::backup::BackupStatus;
-use mergeledger_protocol::batch::replace_batch_actor;
+use mergeledger_protocol::batch::BatchSummary;
 use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
-use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_sequencer::{CommandRequest, Sequencer};
-use mergeledger_types::{ActorId, Principal, Scope, ShardId};
+use mergeledger_types::{ActorId, Principal, ShardId};
 
 use crate::archive::Archiver;
 use crate::authorization::{Authorizer, check_request, redact_config};
@@ -20,8 +20,7 @@ use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
 use crate::ingest::{
-    BatchPart, BatchValidator, Credits, LegacyRead, LegacyStates, LoadMeter, collect_stated_states,
-    has_hold_or_settlement,
+    BatchPart, Credits, LegacyRead, LegacyStates, LoadMeter, Submission, Submitter,
 };
 use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
@@ -31,11 +30,13 @@ use crate::status::collect_status;
 use crate::trace::TraceRing;
 
 /// The most unmetered requests of one connection between two polls. These are `GetConfig`,
-/// `GetStatus` and batches that fail validation: no queue or credit bounds them, and a
-/// few bytes can cost a copy of the configuration or the decoding of a full batch.
+/// `GetStatus` and batches without a valid summary or actor: no queue or credit bounds them, and a
+/// few bytes can cost a copy of the configuration.
 const MAX_UNMETERED_REQUEST_COUNT: usize = 256;
 /// A `GetTrace` counts as this many unmetered requests.
 const TRACE_REQUEST_WEIGHT: usize = 64;
+/// Larger than any batch of valid operations.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 pub(crate) struct RequestHandler {
     pub credits: Credits,
@@ -45,7 +46,6 @@ pub(crate) struct RequestHandler {
     pub authorizer: Authorizer,
     /// Since the last poll.
     pub legacy_reads: Vec<LegacyRead>,
-    validator: BatchValidator,
     /// Since the last poll.
     unmetered_request_counts: BTreeMap<ConnectionId, usize>,
     /// Of the queries that were answered without a task since the last poll.
@@ -76,7 +76,6 @@ impl RequestHandler {
             gate: RevocationGate::default(),
             authorizer: Authorizer::new(),
             legacy_reads: Vec::new(),
-            validator: BatchValidator::default(),
             unmetered_request_counts: BTreeMap::new(),
             inline_cost_sum: 0,
             unflushed_bytes: 0,
@@ -101,11 +100,14 @@ impl RequestHandler {
         if frame.requests.iter().any(|(_, request)| is_batch(request)) || frame.backlog_cost > 0 {
             self.credits.record_frame(context.now, connection, principal, frame.backlog_cost);
         }
+        let submitter = self.find_submitter(principal, roles.sequencer, context);
         for (request_id, request) in frame.requests {
             let address = ReplyAddress { connection, request: request_id };
             let request =
                 ClientRequest { address, request, arrival_time: context.now, was_held: false };
-            if let Err(rejection) = self.handle_request(principal, request, roles, context) {
+            let result = (submitter.as_ref().map_err(Rejection::clone))
+                .and_then(|submitter| self.handle_request(submitter, request, roles, context));
+            if let Err(rejection) = result {
                 context.outgoing.send_rejection(address, rejection);
             }
         }
@@ -118,7 +120,9 @@ impl RequestHandler {
             if find_batch_shard(&request.request).is_some() {
                 self.credits.renew_caller(context.now, address.connection, &principal);
             }
-            if let Err(rejection) = self.handle_request(&principal, request, roles, context) {
+            let result = (self.find_submitter(&principal, roles.sequencer, context))
+                .and_then(|submitter| self.handle_request(&submitter, request, roles, context));
+            if let Err(rejection) = result {
                 context.outgoing.send_rejection(address, rejection);
             }
         }
@@ -126,15 +130,29 @@ impl RequestHandler {
         self.reset_poll_limits();
     }
 
-    fn handle_request(
+    fn find_submitter(
         &mut self,
         principal: &Principal,
+        sequencer: &Sequencer,
+        context: &Context,
+    ) -> Result<Arc<Submitter>, Rejection> {
+        authenticate_principal(principal, sequencer, context)?;
+        Ok(Arc::new(Submitter {
+            principal: principal.clone(),
+            scope: self.authorizer.find_scope(principal, context)?,
+            actor: self.authorizer.find_actor(principal, context),
+            shard_count: context.feed.config.get_shard_count(),
+        }))
+    }
+
+    fn handle_request(
+        &mut self,
+        submitter: &Arc<Submitter>,
         request: ClientRequest,
         roles: &mut Roles<'_>,
         context: &mut Context,
     ) -> Result<(), Rejection> {
-        authenticate_principal(principal, roles.sequencer, context)?;
-        let scope = self.authorizer.find_scope(principal, context)?;
+        let Submitter { principal, scope, .. } = &**submitter;
         check_ledger_state(&request.request, roles.sequencer.get_ledger_state())?;
         let is_confirmed = self.gate.check_request(&request, roles.sequencer, context)?;
         // Only on arrival, as for a batch that waits in the intake. Under a slow sequencer, a node
@@ -154,13 +172,13 @@ impl RequestHandler {
         if *unmetered_count >= MAX_UNMETERED_REQUEST_COUNT {
             return Err(Rejection::Overloaded);
         }
-        check_request(&request, &scope).map_err(Rejection::Forbidden)?;
+        check_request(&request, scope).map_err(Rejection::Forbidden)?;
         match request {
             Request::Ping => context.outgoing.send_response(address, Response::Pong),
             Request::GetStatus => {
                 *unmetered_count += 1;
                 let mut status = collect_status(
-                    roles.replicas,
+                    (roles.replicas, &self.credits),
                     roles.sequencer,
                     roles.exchange,
                     roles.archiver,
@@ -207,7 +225,7 @@ impl RequestHandler {
             // The genesis configuration lets an operator reach a cluster that is still recovering.
             Request::GetConfig => {
                 *unmetered_count += 1;
-                let config = Box::new(redact_config(&context.feed.config, principal, &scope));
+                let config = Box::new(redact_config(&context.feed.config, principal, scope));
                 context.outgoing.send_response(address, Response::Config(config));
             }
             _ if !context.feed.is_registered() => return Err(Rejection::Unavailable),
@@ -238,20 +256,15 @@ impl RequestHandler {
                     arrival_time: context.now,
                     lookup: None,
                     summary: None,
-                    scope: Some(scope).filter(|scope| !scope.can_read_all()),
+                    scope: (!scope.can_read_all()).then(|| Arc::clone(scope)),
+                    // Each of many callers would send a further frame to another row.
+                    can_redirect: !self.credits.frames.has_many_callers(),
                 };
                 let replica = find_active_replica(roles.replicas, shard)?;
                 replica.handle_query(query, &mut self.inline_cost_sum, context)?;
             }
             Request::Submit { shard, batch } => {
-                self.accept_batch(
-                    address,
-                    (principal, &scope),
-                    shard,
-                    batch,
-                    roles.replicas,
-                    context,
-                )?;
+                self.accept_batch(address, submitter, shard, batch, roles.replicas, context)?;
             }
         }
         Ok(())
@@ -276,13 +289,13 @@ impl RequestHandler {
     fn accept_batch(
         &mut self,
         address: ReplyAddress,
-        (principal, scope): (&Principal, &Scope),
+        submitter: &Arc<Submitter>,
         shard: ShardId,
         bytes: Bytes,
         replicas: &mut ReplicaSet,
         context: &mut Context,
     ) -> Result<(), Rejection> {
-        let replica = find_active_replica(replicas, shard)?;
+        let (principal, replica) = (&submitter.principal, find_active_replica(replicas, shard)?);
         // That may have changed while the batch was held.
         if !replica.can_accept_batches(context) {
             return Err(Rejection::Unavailable);
@@ -293,35 +306,43 @@ impl RequestHandler {
             context.counters.overloaded_count += 1;
             return Err(Rejection::Overloaded);
         }
-        let shard_count = context.feed.config.get_shard_count();
-        let find_token_scope = |actor| self.authorizer.find_token_scope(scope, actor, context);
-        let validity =
-            self.validator.validate_batch(&bytes, shard, shard_count, scope, find_token_scope);
-        let operations = validity.inspect_err(|_| {
+        let summary = self.summarize_batch(&bytes, submitter, context).inspect_err(|_| {
             *self.unmetered_request_counts.entry(address.connection).or_default() += 1;
         })?;
         // After an upgrade, a deferred settlement of the earlier release may still commit.
         let oldest_block = replica.get_verified_block().saturating_sub(MAX_DEFERRAL_COUNT.into());
-        if context.feed.config.get_rules_version(oldest_block) < RulesVersion::WALLET
-            && has_hold_or_settlement(operations)
-        {
-            return Err(Rejection::Unavailable);
-        }
-        let cost = compute_batch_cost(operations, bytes.len());
-        self.credits.record_admission(address.connection, principal, cost);
-        let bytes = match self.authorizer.find_actor(principal, context) {
-            actor if actor == ActorId::NONE || operations.may_have_actors() => bytes,
-            actor => replace_batch_actor(&bytes, actor).expect("the batch is valid").into(),
+        let submission = Submission {
+            submitter: Arc::clone(submitter),
+            shard,
+            token: summary.actor,
+            has_wallet_rules: context.feed.config.get_rules_version(oldest_block)
+                >= RulesVersion::WALLET,
         };
-        let stated_states = collect_stated_states(operations);
-        let part = BatchPart::from_batch(address, bytes, operations, cost, context.now);
-        if stated_states.is_empty() {
-            self.queue_batch(replica, part);
-        } else {
-            let (block, principal) = (replica.get_verified_block(), principal.clone());
-            self.legacy_reads.push(LegacyRead { block, stated_states, principal, shard, part });
-        }
+        let cost = summary.compute_cost(bytes.len());
+        self.credits.record_admission(address.connection, principal, cost);
+        self.queue_batch(
+            replica,
+            BatchPart::from_batch(address, bytes, submission, cost, context.now),
+        );
         Ok(())
+    }
+
+    /// The batch's ID check validates its operations.
+    fn summarize_batch(
+        &self,
+        batch: &[u8],
+        submitter: &Submitter,
+        context: &Context,
+    ) -> Result<BatchSummary, Rejection> {
+        if batch.len() > MAX_BATCH_BYTES {
+            return Err(Rejection::Invalid(format!("batch exceeds {MAX_BATCH_BYTES} bytes")));
+        }
+        let summary = BatchSummary::decode(batch)
+            .map_err(|error| Rejection::Invalid(format!("batch: {error}")))?;
+        if summary.actor != ActorId::NONE {
+            self.authorizer.check_token(&submitter.scope, summary.actor, context)?;
+        }
+        Ok(summary)
     }
 
     pub fn handle_legacy_read(

@@ -28,7 +28,7 @@ pub(crate) fn create_response_frames(
         return Vec::new();
     }
     // Each caller that left a follower would send a frame to each of several siblings instead.
-    let mut progress = if credits.has_many_callers() {
+    let mut progress = if credits.frames.has_many_callers() {
         replicas.get_serving_progress(context)
     } else {
         replicas.get_progress(context)
@@ -36,15 +36,15 @@ pub(crate) fn create_response_frames(
     if let Some(verified_block) = find_progress_limit(replicas, context) {
         progress.finished_block = progress.finished_block.min(verified_block);
     }
-    let submit_delay = schedule.get_submit_delay(context.now + credits.get_receive_time());
+    let submit_delay = schedule.get_submit_delay(context.now + credits.frames.get_receive_time());
     let create_frame = |(connection, responses)| {
         let frame = ResponseFrame {
             lineage,
             config_version: context.feed.config.version,
             submit_deadline_micros: submit_delay.as_micros() as u64,
-            flush_slot_count: credits.get_flush_slot_count(),
-            flush_period: credits.get_flush_period(),
-            credit: credits.announce_credit(connection),
+            flush_slot_count: credits.frames.get_flush_slot_count(),
+            flush_period: credits.frames.get_flush_period(),
+            credit: credits.grant_credit(connection),
             progress,
             responses,
         };

@@ -135,15 +135,9 @@ impl SequencerView {
         count.min(self.config.get_id_window(self.last_block))
     }
 
-    /// Returns the cap window of `block`, or of the oldest later block whose cut the feed holds.
-    pub fn find_cap_window(&self, block: BlockNumber) -> Option<u64> {
-        let (_, (cut, _)) = self.cuts.range(block..).next()?;
-        self.config.find_cap_window(cut.block, cut.timestamp_micros)
-    }
-
     /// Returns whether `node` applies its siblings' effects instead of executing.
     pub fn is_following(&self, node: NodeId) -> bool {
-        self.routes.is_substituted(node)
+        self.routes.is_substituted(node) || self.config.is_in_learner_row(node)
     }
 
     /// Returns the digest of `shard` at the watermark. See [`FeedUpdate::watermark_digests`].

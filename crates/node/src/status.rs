@@ -9,13 +9,14 @@ use crate::archive::Archiver;
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::exchange::Exchange;
+use crate::ingest::Credits;
 use crate::peer_contact::add_peer_contact;
 use crate::replica_set::ReplicaSet;
 
 const HOT_ACCOUNT_COUNT: usize = 10;
 
 pub(crate) fn collect_status(
-    replicas: &ReplicaSet,
+    (replicas, credits): (&ReplicaSet, &Credits),
     sequencer: &Sequencer,
     exchange: &Exchange,
     archiver: &Archiver,
@@ -33,7 +34,7 @@ pub(crate) fn collect_status(
             && sequencer.get_ledger_state().owns_lineage(),
         has_recent_lag: progress.lag != LagState::Current,
         is_history_behind: context.history_backlog.is_behind(),
-        admission_limit: sequencer.get_admission_limit(),
+        admission_limit: credits.get_admission_limit(),
         rules_version: context.feed.config.get_rules_version(context.feed.last_block).0,
         watermark: context.feed.watermark,
         log_bytes: context.log.get_total_bytes(),

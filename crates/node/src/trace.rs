@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mergeledger_protocol::cut::Cut;
-use mergeledger_protocol::flow::BlockLoad;
 use mergeledger_protocol::peer::RoundId;
 use mergeledger_protocol::trace::{BlockTrace, MAX_TRACE_BLOCK_COUNT, RoundTrace};
 use mergeledger_types::{BlockNumber, MonotonicTime};
@@ -58,13 +57,13 @@ impl TraceRing {
         }
     }
 
-    /// Records that every block up to that of `load` is finished.
-    pub fn record_finish(&mut self, now: MonotonicTime, load: BlockLoad) {
-        let end_index = self.find_index(load.block + 1);
+    /// Records that every block up to `block` is finished. `admitted_cost` is their mean.
+    pub fn record_finish(&mut self, now: MonotonicTime, block: BlockNumber, admitted_cost: u64) {
+        let end_index = self.find_index(block + 1);
         let blocks = self.blocks.range_mut(..end_index).rev();
         for (cut_time, trace) in blocks.take_while(|(_, trace)| trace.finish_offset.is_none()) {
             trace.finish_offset = Some(convert_to_micros(now - *cut_time));
-            trace.admitted_cost = load.admitted_cost;
+            trace.admitted_cost = admitted_cost;
         }
     }
 
@@ -101,7 +100,7 @@ mod tests {
         for block in [BlockNumber(1), block] {
             ring.record_round(create_time(2009), RoundId { block, step: 1 }, create_time(2004));
         }
-        ring.record_finish(create_time(2019), BlockLoad { block, ..BlockLoad::default() });
+        ring.record_finish(create_time(2019), block, 0);
 
         let traces = ring.list_traces(BlockNumber(0));
         assert_eq!(traces.len(), MAX_TRACE_BLOCK_COUNT as usize);

@@ -18,6 +18,7 @@ use std::ops::Range;
 use mergeledger_types::{ActorId, BodyView, CallerData, MAX_LEG_COUNT, OperationTable, PaymentId};
 
 use crate::body::{decode_body_into, decode_memo, encode_body, encode_memo, has_compact_form};
+use crate::flow::LEG_COST;
 use crate::legs::{decode_legs, encode_legs};
 use crate::packed::{PackedColumn, encode_packed};
 use crate::varint::{decode_varint, push_varint};
@@ -114,6 +115,30 @@ fn encode_batch(operations: &OperationTable, indices: Range<usize>, output: &mut
     output.extend_from_slice(&bodies);
 }
 
+/// What admission needs to know about a batch. Reading it decodes no operation, and validates none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchSummary {
+    /// Of the first operation.
+    pub actor: ActorId,
+    /// The [`OperationTable::get_max_leg_count`] of a valid batch.
+    pub leg_count: usize,
+}
+
+impl BatchSummary {
+    pub fn decode(mut batch: &[u8]) -> Result<Self, DecodeError> {
+        let (operation_count, actors) = decode_header(&mut batch)?;
+        let [_, _, _, shapes] = decode_columns(&mut batch, operation_count)?;
+        let counts = ShapeCounts::new(&shapes, operation_count)?;
+        let actor = actors.iter_values().next().map_or(ActorId::NONE, |it| ActorId(it as u32));
+        Ok(Self { actor, leg_count: counts.leg_count + counts.other_count })
+    }
+
+    /// Equals [`compute_batch_cost`](crate::flow::compute_batch_cost) of a valid batch of `byte_count` bytes.
+    pub fn compute_cost(self, byte_count: usize) -> u64 {
+        byte_count as u64 + LEG_COST * self.leg_count as u64
+    }
+}
+
 /// Returns a copy of one valid `batch` in which every operation has `actor`.
 pub fn replace_batch_actor(batch: &[u8], actor: ActorId) -> Result<Vec<u8>, DecodeError> {
     let mut input = batch;
@@ -129,12 +154,20 @@ pub fn replace_batch_actor(batch: &[u8], actor: ActorId) -> Result<Vec<u8>, Deco
 
 /// Appends the operations of all batches in `input`, without validating them. Each leg and each other
 /// operation takes at least one byte, so the memory is proportional to `input`.
-pub fn decode_batches(
+pub fn decode_batches(input: &[u8], operations: &mut OperationTable) -> Result<(), DecodeError> {
+    decode_batches_with(input, operations, |_, _| {})
+}
+
+/// Like [`decode_batches`]. After each batch, calls `handle_progress` with the number of unread bytes.
+#[inline]
+pub fn decode_batches_with(
     mut input: &[u8],
     operations: &mut OperationTable,
+    mut handle_progress: impl FnMut(&mut OperationTable, usize),
 ) -> Result<(), DecodeError> {
     while !input.is_empty() {
         decode_batch(&mut input, operations)?;
+        handle_progress(operations, input.len());
     }
     Ok(())
 }
@@ -202,7 +235,8 @@ fn decode_operations(
         operations.extend_plain_transfers(transfers);
         return Ok(());
     }
-    operations.reserve_rows_and_legs(operation_count, counts.leg_count - counts.plain_count);
+    operations.reserve_rows(operation_count);
+    operations.reserve_legs(counts.leg_count - counts.plain_count);
     let mut metadata = (0..counts.metadata_count).map(|index| {
         let high = u128::from(reference_high.get_value(index)) << 64;
         (codes.get_value(index) as u16, high | u128::from(reference_low.get_value(index)))
@@ -242,13 +276,14 @@ struct ShapeCounts {
     plain_count: usize,
     leg_count: usize,
     metadata_count: usize,
+    other_count: usize,
 }
 
 impl ShapeCounts {
     fn new(shapes: &PackedColumn, operation_count: usize) -> Result<Self, DecodeError> {
         if shapes.get_constant() == Some(Shape::PLAIN.0.into()) {
             let (plain_count, leg_count) = (operation_count, operation_count);
-            return Ok(Self { plain_count, leg_count, metadata_count: 0 });
+            return Ok(Self { plain_count, leg_count, ..Self::default() });
         }
         let mut counts = Self::default();
         for value in shapes.iter_values() {
@@ -259,6 +294,7 @@ impl ShapeCounts {
                 return Err(DecodeError::from_value("operation shape", value, expected));
             }
             counts.plain_count += usize::from(shape == Shape::PLAIN);
+            counts.other_count += usize::from(shape == Shape::OTHER);
             counts.leg_count += shape.get_leg_count();
             counts.metadata_count += usize::from(shape.has_metadata());
         }

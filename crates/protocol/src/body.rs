@@ -11,6 +11,7 @@
 //! A hold or a settlement is its tag, its length (two bytes), and [groups](wallet). Any other body is
 //! a zero byte and then postcard.
 
+pub(crate) mod answers;
 mod wallet;
 
 use mergeledger_types::{
@@ -185,11 +186,23 @@ pub fn decode_body_into(
     id: PaymentId,
     operations: &mut OperationTable,
 ) -> Result<(), DecodeError> {
-    let mut fields = *input;
-    let Header::Transfer { leg_count, has_memo } = decode_header(&mut fields)? else {
-        return decode_body(input).map(|body| operations.push_operation(Operation { id, body }));
+    // A body is large, so each variant is built in its place in the table.
+    let (leg_count, has_memo) = match decode_header(input)? {
+        Header::Transfer { leg_count, has_memo } => (leg_count, has_memo),
+        Header::Hold { excess_bytes } => {
+            return decode_hold(input, excess_bytes)
+                .map(|it| operations.push_other_body(id, Body::Hold(it)));
+        }
+        Header::Settlement { excess_bytes } => {
+            let settlement = decode_settlement(input, excess_bytes)?;
+            operations.push_other_body(id, Body::Settlement(settlement));
+            return Ok(());
+        }
+        Header::Postcard => {
+            return decode_prefix(input)
+                .map(|body| operations.push_operation(Operation { id, body }));
+        }
     };
-    *input = fields;
     let data = decode_caller_data(input, has_memo)?;
     operations.try_push_transfer(
         id,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, DecidedBlock, Denial, Legs, Lineage, OperationTable, Outcome,
-    PaymentId, PaymentSettlements, Refusal, ShardId, ShardSummary, StoredOperation,
+    Account, AccountId, BlockNumber, DecidedBlock, Denial, Legs, Lineage, NodeId, OperationTable,
+    Outcome, PaymentId, PaymentSettlements, Refusal, ShardId, ShardSummary, StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,8 @@ pub struct ResponseFrame {
     pub flush_slot_count: u8,
     /// A busy client may use its slots in one of this many block intervals.
     pub flush_period: u8,
-    /// The [cost](crate::flow) that the client may submit per control period. `None` unless it
-    /// has submitted operations recently.
+    /// The [cost](crate::flow) that the client may submit until the next grant, which replaces it. A
+    /// client that submits operations gets about one per control period.
     pub credit: Option<u64>,
     pub progress: NodeProgress,
     pub responses: Vec<(RequestId, Response)>,
@@ -74,7 +74,7 @@ pub enum Request {
         block: BlockSelector,
         query: Query,
     },
-    /// Asks for the block that is current at a sequencer entry proposed after this request arrived.
+    /// Asks for a block that the sequencer's leader confirms as current after this request arrived.
     GetCurrentBlock,
     GetConfig,
     GetStatus,
@@ -176,6 +176,8 @@ pub enum Response {
     /// The `base_version` of an `AdministerAt` is too old. Another copy of it may have applied.
     CommandOutdated,
     AuditLog(#[serde(with = "crate::extensible")] Vec<AuditEvent>),
+    /// Ends a read whose minimum block the replica lacks. These siblings have it, the nearest first.
+    Redirect(Vec<NodeId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,9 +231,9 @@ pub enum OperationResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// In request order.
-    Accounts(Vec<Option<Account>>),
+    Accounts(#[serde(with = "crate::body::answers")] Vec<Option<Account>>),
     /// In request order.
-    Payments(Vec<Option<StoredOperation>>),
+    Payments(#[serde(with = "crate::body::answers")] Vec<Option<StoredOperation>>),
     Pinned,
     AccountPage {
         accounts: Vec<Account>,

@@ -1,7 +1,7 @@
 //! The terms of flow control, which the sequencer's leader, the nodes and the clients share.
 //!
-//! Nodes send [`LoadReport`]s to the leader, which sets one *admission limit*: the cost per second
-//! that a node may accept. A node divides it into *credits*, and a client queues what exceeds its own.
+//! Each node's window decides how much cost it admits per control period. The node divides that into
+//! *credits*, and a client queues what exceeds its own. The leader only sums the nodes' [`LoadReport`]s.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The two deltas of a leg take about as much CPU time as this many bytes do.
-const LEG_COST: u64 = 40;
+pub(crate) const LEG_COST: u64 = 40;
 
 /// The approximate cost of a transfer with one leg.
 pub const PLAIN_PAYMENT_COST: u64 = 64;
@@ -58,29 +58,39 @@ pub struct NodeProgress {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadReport {
-    pub lag: LagState,
-    pub last_block: BlockLoad,
     /// The time from a round's complete input to its messages, summed over a typical recent block.
     /// `None` until the node has executed a few blocks.
     pub processing_time: Option<Duration>,
-    /// The cost that callers would submit in the next control period.
-    pub demand: u64,
+    /// The cost that the node has admitted in the last control period, without a burst.
+    pub sustained_cost: u64,
     /// The credentials that submit operations to the node.
     pub active_credentials: CredentialFilter,
     /// Those of them that ask for more than their credit.
     pub limited_credentials: CredentialFilter,
 }
 
-/// What one block took on one node.
+/// The summary of the nodes' [`LoadReport`]s that each cut brings them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockLoad {
-    pub block: BlockNumber,
-    /// Of the operations that this node accepted.
-    pub admitted_cost: u64,
-    /// From the arrival of the cut to the end of the block.
-    pub latency: Duration,
-    /// `latency` without the wait for earlier blocks.
-    pub service_time: Duration,
+pub struct ClusterLoad {
+    /// Of [`LoadReport::sustained_cost`].
+    pub mean_cost: u64,
+    /// One credential asks for more than its credit, and another does not.
+    pub has_unlimited_beside_limited: bool,
+}
+
+impl ClusterLoad {
+    pub fn from_reports(reports: &[LoadReport]) -> Self {
+        let [mut active, mut limited] = [CredentialFilter::default(); 2];
+        for report in reports {
+            active.insert_all(report.active_credentials);
+            limited.insert_all(report.limited_credentials);
+        }
+        let costs = reports.iter().map(|report| report.sustained_cost);
+        Self {
+            mean_cost: costs.fold(0, u64::saturating_add) / reports.len().max(1) as u64,
+            has_unlimited_beside_limited: limited.is_proper_subset(active),
+        }
+    }
 }
 
 /// A Bloom filter, in which a credential sets about eight bits.
@@ -96,6 +106,11 @@ impl CredentialFilter {
             }
         });
         Self(hash.to_le_bytes().iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
+    }
+
+    /// Returns false for an empty filter.
+    pub fn is_proper_subset(self, other: Self) -> bool {
+        self.0 != 0 && other.0 & !self.0 != 0
     }
 
     pub fn insert_all(&mut self, other: Self) {

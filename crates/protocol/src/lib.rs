@@ -4,7 +4,6 @@
 //! status, configuration, commands and the sequencer's messages by field name ([`extensible`]); and
 //! everything else with postcard, in which the order of fields and variants is part of the format.
 
-pub mod admission_window;
 pub mod archive;
 pub mod audit_log;
 pub mod backup;
@@ -29,7 +28,9 @@ pub mod peer;
 pub mod placement;
 pub mod positional;
 pub mod regions;
+mod response_size;
 pub mod routes;
+pub mod rows;
 pub mod rules;
 pub mod status;
 pub mod timing;

@@ -1,5 +1,7 @@
 //! Messages between nodes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,13 @@ pub enum PeerMessage {
         target: NodeId,
         bundle: ExchangeBundle,
     },
+    /// The sender's monotonic time, which the receiver returns in an `Echo`.
+    Timestamp(Duration),
+    Echo {
+        timestamp: Duration,
+        /// The time from the timestamp's arrival to this message.
+        hold_duration: Duration,
+    },
 }
 
 impl PeerFrame {
@@ -53,10 +62,12 @@ impl PeerMessage {
     }
 
     /// Returns whether the message's size is independent of the number of payments.
-    fn is_control(&self) -> bool {
+    pub fn is_control(&self) -> bool {
         use ReplicaMessage::{Blocks, Decisions, Effects, Entries, SnapshotChunk};
         match self {
-            Self::Sequencer(_) | Self::Subscribe(_) => true,
+            Self::Sequencer(_) | Self::Subscribe(_) | Self::Timestamp(_) | Self::Echo { .. } => {
+                true
+            }
             Self::Exchange(_) | Self::Relay { .. } => false,
             Self::Replica { message, .. } => !matches!(
                 message,
@@ -165,7 +176,7 @@ pub enum ReplicaMessage {
 pub struct RoundDigest {
     pub round: RoundId,
     pub digest: u128,
-    /// The receiver answers with its own digest, as soon as it has computed the round.
+    /// The receiver answers with its digests of this block and the next, as soon as it has computed each.
     pub is_request: bool,
 }
 

@@ -3,7 +3,12 @@
 use mergeledger_types::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ClusterConfig, ShardPlacement};
+use crate::config::ClusterConfig;
+use crate::rows::RowSet;
+
+/// A round leaves its row only once this many replicas agree on it. With as many intact rows, no round
+/// waits for a row that has a substituted node.
+pub const CONFIRMING_ROW_COUNT: usize = 2;
 
 /// Sent with each cut, and used for that block. Routes never change a result, so they are not
 /// replicated: nodes that disagree on them lose only time.
@@ -19,19 +24,37 @@ impl Routes {
         self.substituted_nodes.contains(&node)
     }
 
+    /// Returns the rows without a substituted node, whose rounds never wait for another row.
+    pub fn find_intact_rows(&self, config: &ClusterConfig) -> RowSet {
+        let records = self.substituted_nodes.iter().filter_map(|&node| config.find_node(node));
+        config.get_row_roles().get_active_rows() - records.map(|record| record.row).collect()
+    }
+
     /// Returns the node that sends the messages of `shard` to `row`: the row's own replica, or its
-    /// *substitute*. The siblings of a substituted node take its shards in turn.
+    /// *substitute*. Eligible siblings take a node's shards in turn.
+    ///
+    /// Two intact rows confirm each other's rounds, so `row` trails them by a constant delay. With only
+    /// one, every round needs a replica of a row that is not intact. That replica is then the
+    /// substitute, because the intact row's digest is already there: a round takes one hop, not two.
     pub fn find_sender(&self, config: &ClusterConfig, shard: ShardId, row: u8) -> NodeId {
         let replicas = &config.get_placement(shard).replicas;
-        let row_replica = replicas[usize::from(row)];
+        let row_replica = config.find_row_replica(shard, row).expect("the row exists");
         // The only node of a row sends to nobody, so its substitution only moves its clients.
-        let is_row_replica =
-            |placement: &ShardPlacement| placement.replicas[usize::from(row)] == row_replica;
-        if !self.is_substituted(row_replica) || config.shards.iter().all(is_row_replica) {
+        if !self.is_substituted(row_replica)
+            || config.iter_row_replicas(row).all(|(_, node)| node == row_replica)
+        {
             return row_replica;
         }
+        let intact_rows = self.find_intact_rows(config);
+        let is_eligible = |&node: &NodeId| {
+            let is_intact = config.find_node(node).is_some_and(|it| intact_rows.contains(it.row));
+            is_intact == (intact_rows.len() >= CONFIRMING_ROW_COUNT)
+        };
         let siblings = replicas.iter().copied().filter(|&node| !self.is_substituted(node));
-        let index = shard.to_index().checked_rem(siblings.clone().count());
-        index.and_then(|index| siblings.clone().nth(index)).unwrap_or(row_replica)
+        let mut senders = Vec::from_iter(siblings.clone().filter(is_eligible));
+        if senders.is_empty() {
+            senders.extend(siblings);
+        }
+        shard.to_index().checked_rem(senders.len()).map_or(row_replica, |index| senders[index])
     }
 }

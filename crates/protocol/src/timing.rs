@@ -9,9 +9,6 @@ pub struct Timing {
     pub block_interval: Duration,
     /// Credits are amounts per this period. Shorter periods would follow noise.
     pub control_period: Duration,
-    /// The time from a cut to the end of its block that the admission limit aims for, while one
-    /// credential's excess would delay another.
-    pub shared_block_latency: Duration,
     /// A credit without a renewal ends after this time, and so does a silent caller's demand.
     pub credit_lifetime: Duration,
     /// A read waits for a block that a majority has finished only until this long after its cut.
@@ -38,7 +35,6 @@ impl Timing {
         let timing = Self {
             block_interval,
             control_period,
-            shared_block_latency: control_period * 3 / 5,
             credit_lifetime: control_period * 5,
             max_read_delay: block_interval + Duration::from_millis(100),
             max_serving_lag: Duration::from_millis(200),

@@ -1,12 +1,13 @@
 //! Round trips, fixed samples and malformed input for every wire decoder.
 
 use mergeledger_protocol::batch::{
-    MAX_BATCH_OPERATION_COUNT, MAX_FORMAT_1_OPERATION_COUNT, decode_batch, decode_batches,
-    decode_stored_batches, encode_batches,
+    BatchSummary, MAX_BATCH_OPERATION_COUNT, MAX_FORMAT_1_OPERATION_COUNT, decode_batch,
+    decode_batches, decode_stored_batches, encode_batches,
 };
 use mergeledger_protocol::body::{decode_body, encode_body, skip_body};
 use mergeledger_protocol::client::{RequestFrame, ResponseFrame};
 use mergeledger_protocol::column::{Column, encode_column};
+use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_protocol::packed::{PackedColumn, encode_packed};
 use mergeledger_protocol::peer::PeerFrame;
 use mergeledger_protocol::{DecodeError, decode, encode};
@@ -253,6 +254,17 @@ proptest! {
                 decode_batch(&mut input, &mut actual)?;
                 prop_assert_eq!((actual, input), (expected, &suffix[..]));
             }
+        }
+    }
+
+    #[test]
+    fn summary_has_the_cost_and_the_first_actor_of_a_batch(operations in generate_operations()) {
+        prop_assume!(!operations.is_empty());
+        let bytes = encode_table(&operations);
+        let summary = BatchSummary::decode(&bytes).unwrap();
+        prop_assert_eq!(summary.actor, operations.get_actor(0));
+        if operations.get_rows().iter().all(|row| operations.get_body(row).validate_operation(row.id).is_ok()) {
+            prop_assert_eq!(summary.compute_cost(bytes.len()), compute_batch_cost(&operations, bytes.len()));
         }
     }
 

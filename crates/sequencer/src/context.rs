@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::proxy_routes::{ProxyRoute, ProxyRoutes};
 use crate::vote_latency::VoteLatency;
-use crate::{SequencerLimits, SequencerOutput, message::Message};
+use crate::{NextCut, SequencerLimits, SequencerOutput, message::Message};
 
 pub(crate) const NEVER: MonotonicTime = MonotonicTime(Duration::MAX);
 
@@ -22,6 +22,9 @@ pub(crate) struct Context {
     pub unix_micros: u64,
     pub node_count: usize,
     pub vote_latency: VoteLatency,
+    pub next_cut: Option<NextCut>,
+    /// To the most distant row.
+    pub max_round_trip: Duration,
     /// The earliest deadline that a role has registered during the current poll.
     pub next_deadline: MonotonicTime,
     pub outputs: Vec<SequencerOutput>,
@@ -44,11 +47,20 @@ impl Context {
             unix_micros: 0,
             node_count: 0,
             vote_latency: VoteLatency::default(),
+            next_cut: None,
+            max_round_trip: Duration::ZERO,
             next_deadline: now,
             outputs: Vec::new(),
             loopback: VecDeque::new(),
             stop_reason: None,
             random_draw_count: 0,
+        }
+    }
+
+    /// A `delay` of zero announces nothing, because the cut is overdue.
+    pub fn record_next_cut(&mut self, leader: NodeId, delay: Duration) {
+        if !delay.is_zero() {
+            self.next_cut = Some(NextCut { leader, time: self.now + delay });
         }
     }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use mergeledger_protocol::flow::ClusterLoad;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::NodeId;
 
@@ -18,7 +19,7 @@ use crate::state::{LogPosition, State};
 pub(crate) struct FeedDistributor {
     leadership: Leadership,
     pub min_commit_duration: Option<Duration>,
-    pub admission_limit: u64,
+    pub cluster_load: ClusterLoad,
     pub routes: Arc<Routes>,
     push_count: u64,
     pub relays: RelaySelector,
@@ -28,13 +29,13 @@ impl FeedDistributor {
     pub fn new(
         leadership: Leadership,
         push_count: u64,
-        admission_limit: u64,
+        cluster_load: ClusterLoad,
         routes: Arc<Routes>,
     ) -> Self {
         Self {
             leadership,
             min_commit_duration: None,
-            admission_limit,
+            cluster_load,
             routes,
             push_count,
             relays: RelaySelector::default(),
@@ -58,7 +59,7 @@ impl FeedDistributor {
             sequence: self.push_count,
             time_to_next_cut: Duration::ZERO,
             min_commit_duration: self.min_commit_duration,
-            admission_limit: self.admission_limit,
+            cluster_load: self.cluster_load,
             routes: Arc::clone(&self.routes),
             overdue_nodes: list_overdue_nodes(context, reports, &[node]),
             route: Route::Direct,
@@ -81,7 +82,8 @@ impl FeedDistributor {
         time_to_next_cut: Duration,
     ) {
         self.push_count += 1;
-        let Self { leadership, push_count: sequence, min_commit_duration, admission_limit, .. } =
+        context.record_next_cut(context.node, time_to_next_cut);
+        let Self { leadership, push_count: sequence, min_commit_duration, cluster_load, .. } =
             *self;
         let routes = Arc::clone(&self.routes);
         let create_message = |context: &Context, route, recipients: &[NodeId]| {
@@ -90,7 +92,7 @@ impl FeedDistributor {
                 sequence,
                 time_to_next_cut,
                 min_commit_duration,
-                admission_limit,
+                cluster_load,
                 routes: Arc::clone(&routes),
                 overdue_nodes: list_overdue_nodes(context, reports, recipients),
                 route,

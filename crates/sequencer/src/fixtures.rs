@@ -9,7 +9,9 @@ use mergeledger_protocol::archive::{
 };
 use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, ShardEpoch};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
+use mergeledger_protocol::flow::ClusterLoad;
 use mergeledger_protocol::routes::Routes;
+use mergeledger_protocol::rows::{RowSet, RowStep};
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
     BlockNumber, ClusterId, Lineage, NodeId, Principal, Role, ShardCount, ShardId,
@@ -68,6 +70,8 @@ pub(crate) fn create_entries() -> Vec<Entry> {
         Entry::RecordHead(11),
         Entry::RecordAudit(BlockNumber(3)),
         Entry::EndLedger(LedgerEnd::Sealed { block: BlockNumber(4) }),
+        Entry::ChangeRows(RowStep::Start(RowSet(7))),
+        Entry::SetSilentRows(RowSet(24)),
     ]
 }
 
@@ -86,8 +90,8 @@ fn create_archive_vote() -> ArchiveVote {
 pub(crate) fn create_final_state() -> State {
     let mut state = create_initial_state();
     state.last_block = BlockNumber(4);
-    // Other tests continue this state, and no cut follows an end.
-    let entries = create_entries().into_iter().filter(|it| !matches!(it, Entry::EndLedger(_)));
+    // Other tests continue this state's streams, and no cut follows an end.
+    let entries = create_entries().into_iter().take_while(|it| !matches!(it, Entry::EndLedger(_)));
     entries.for_each(|entry| state.apply_entry(&entry));
     state
 }
@@ -119,7 +123,7 @@ pub(crate) fn create_feed() -> Feed {
         sequence: 5,
         time_to_next_cut: Duration::from_millis(150),
         min_commit_duration: Some(Duration::from_millis(3)),
-        admission_limit: 1000,
+        cluster_load: ClusterLoad { mean_cost: 1000, has_unlimited_beside_limited: true },
         routes: Arc::new(Routes { substituted_nodes: vec![NodeId(3)] }),
         overdue_nodes: vec![NodeId(3)],
         route: Route::Direct,

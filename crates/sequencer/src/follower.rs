@@ -186,6 +186,7 @@ impl Follower {
                 watermark_digests: Arc::clone(&state.watermark_digests),
                 last_block: state.last_block,
                 report_loss_time,
+                next_cut: context.next_cut,
                 idle_blocks: state.idle_blocks.list_blocks(),
                 cut_positions: state.collect_cut_positions(node),
                 cuts: state

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
 use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::flow::ClusterLoad;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::status::PendingMoves;
 use mergeledger_types::{MonotonicTime, NodeId, ShardId};
 
-use crate::admission::AdmissionController;
 use crate::archive::evaluate_vote;
 use crate::audit_log::CommandAuthor;
 use crate::barriers::Barriers;
@@ -50,14 +50,13 @@ pub(crate) struct Leader {
     cuts: CutScheduler,
     /// The cap window of the last cut.
     cap_window: Option<u64>,
-    admission: AdmissionController,
     routes: RoutePlanner,
     barriers: Barriers,
     command_fence: CommandFence,
     distributor: FeedDistributor,
     pushed_position: LogPosition,
-    /// The indexes of uncommitted entries that nodes must learn at once: all but barriers.
-    urgent_indexes: Vec<u64>,
+    /// The entries after this one are this role's proposals, which nodes must learn at once.
+    start_index: u64,
     /// The removed nodes that have not been told yet.
     dropped_nodes: Vec<NodeId>,
     keepalive_time: MonotonicTime,
@@ -72,7 +71,7 @@ impl Leader {
         leadership: Leadership,
         push_count: u64,
         state: State,
-        admission_limit: u64,
+        cluster_load: ClusterLoad,
         routes: Arc<Routes>,
     ) -> Self {
         tracing::info!(term = leadership.term, block = %state.last_block, "leading the sequencer");
@@ -88,16 +87,12 @@ impl Leader {
             reports,
             cuts: CutScheduler::new(context.now),
             cap_window: None,
-            admission: AdmissionController::new(
-                admission_limit,
-                context.limits.initial_admission_limit,
-            ),
             routes: RoutePlanner::new(context.now, Arc::clone(&routes)),
             barriers: Barriers::default(),
             command_fence: CommandFence::new(state.config.version),
-            distributor: FeedDistributor::new(leadership, push_count, admission_limit, routes),
+            distributor: FeedDistributor::new(leadership, push_count, cluster_load, routes),
             pushed_position: LogPosition { index, ..state.position },
-            urgent_indexes: Vec::new(),
+            start_index: state.position.index,
             dropped_nodes: Vec::new(),
             keepalive_time: context.now,
             maintenance_time: context.now,
@@ -114,8 +109,8 @@ impl Leader {
         self.distributor.get_push_count()
     }
 
-    pub fn get_admission_limit(&self) -> u64 {
-        self.admission.get_limit()
+    pub fn get_cluster_load(&self) -> ClusterLoad {
+        self.distributor.cluster_load
     }
 
     pub fn get_routes(&self) -> &Arc<Routes> {
@@ -131,9 +126,6 @@ impl Leader {
         self.state.apply_entry(&entry);
         if self.state.config.version > previous_version {
             self.command_fence.record_change(&entry, self.state.config.version);
-        }
-        if entry != Entry::Barrier {
-            self.urgent_indexes.push(self.state.position.index);
         }
         if let Entry::DropNode(node) = entry {
             self.dropped_nodes.push(node);
@@ -283,10 +275,7 @@ impl Leader {
             }
         }
         if self.poll_waiting_barrier(context) {
-            if self.proposals.is_empty() {
-                self.propose_entry(Entry::Barrier);
-            }
-            self.barriers.assign_requests(context, self.state.position.index);
+            self.barriers.start_barrier(context, member, self.state.position.index);
         }
         if !self.proposals.is_empty() {
             member.propose_entries(&std::mem::take(&mut self.proposals));
@@ -295,7 +284,7 @@ impl Leader {
         }
     }
 
-    /// Follows each cut. With early cuts, only the first one of a window updates the limit and the routes.
+    /// Follows each cut. With early cuts, only the first one of a window updates the load and the routes.
     fn update_controllers(&mut self, context: &Context) {
         let State { config, last_block, last_timestamp_micros, .. } = &self.state;
         self.reports.early_blocks.record_block(config, *last_block, *last_timestamp_micros);
@@ -303,17 +292,11 @@ impl Leader {
         if std::mem::replace(&mut self.cap_window, window).is_some_and(|it| Some(it) == window) {
             return;
         }
-        let is_follower = |node| self.routes.get_routes().is_substituted(node);
-        let executor_loads = self.reports.list_recent_loads(context, |node| !is_follower(node));
-        let follower_loads = self.reports.list_recent_loads(context, is_follower);
-        let has_recovering_node = self.reports.has_recovering_node(context, &self.state);
-        self.admission.record_recovery_state(context.now, has_recovering_node);
-        self.admission.update_limit(
-            executor_loads,
-            follower_loads,
-            &self.state.config.get_timing(),
-        );
-        self.distributor.admission_limit = self.admission.get_limit();
+        let routes = self.routes.get_routes();
+        let loads = self.reports.list_recent_loads(context, |node| {
+            !routes.is_substituted(node) && !self.state.config.is_in_learner_row(node)
+        });
+        self.distributor.cluster_load = ClusterLoad::from_reports(&loads);
         self.routes.update_routes(context, &self.state, &self.reports);
         self.distributor.routes = Arc::clone(self.routes.get_routes());
     }
@@ -367,21 +350,22 @@ impl Leader {
 
     /// Publishes what `follower`, which has this leader's committed state, has newly applied.
     /// Returns whether it pushed the feed.
-    pub fn publish_commits(&mut self, context: &mut Context, follower: &Follower) -> bool {
+    pub fn publish_commits(
+        &mut self,
+        context: &mut Context,
+        member: &RaftMember,
+        follower: &Follower,
+    ) -> bool {
         let committed = follower.get_state().expect("the leader follows its own log");
-        let committed_index = committed.position.index;
-        self.barriers.answer_requests(context, committed);
+        self.barriers.answer_requests(context, member, committed);
         let removed_nodes =
             self.dropped_nodes.extract_if(.., |node| committed.removed_nodes.contains(node));
         context.broadcast_message(removed_nodes, &Message::Removed);
-        let urgent_count = self.urgent_indexes.partition_point(|&index| index <= committed_index);
-        // Barriers alone must not push the last published entry out of the retained ones.
-        let unpushed_count = committed_index - self.pushed_position.index;
-        let is_backlog_full = unpushed_count * 2 > context.limits.retained_entry_count as u64;
-        if urgent_count == 0 && !is_backlog_full && !context.poll_deadline(self.keepalive_time) {
+        let has_new_commit =
+            committed.position.index > self.pushed_position.index.max(self.start_index);
+        if !has_new_commit && !context.poll_deadline(self.keepalive_time) {
             return false;
         }
-        self.urgent_indexes.drain(..urgent_count);
         self.keepalive_time = context.now + context.limits.keepalive_interval;
         context.poll_deadline(self.keepalive_time);
 
@@ -392,7 +376,7 @@ impl Leader {
         true
     }
 
-    /// Returns whether requests wait for a barrier that can be proposed now.
+    /// Returns whether requests wait for a barrier that can start now.
     pub fn poll_waiting_barrier(&self, context: &mut Context) -> bool {
         self.owns_lineage() && self.barriers.poll_due(context)
     }

@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
-//! | Leader | When elected | `leader`, `command_fence`, `cuts`, `ownership`, `admission`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
+//! | Leader | When elected | `leader`, `command_fence`, `cuts`, `ownership`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
 //! | Participant in recovery | While it knows no leader | `recovery`, `ancestry`, `revocations` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
@@ -15,7 +15,6 @@
 //! on disk serves only to start a new Raft group, called a *generation*, after the previous one has
 //! lost its quorum. A disk that is empty, rolled back or corrupt therefore never casts a vote.
 
-mod admission;
 mod ancestry;
 mod archive;
 mod attestation;
@@ -38,6 +37,7 @@ mod idle_blocks;
 mod leader;
 mod limits;
 mod marker;
+mod median;
 mod membership;
 mod message;
 mod ownership;
@@ -141,6 +141,8 @@ pub struct FeedUpdate {
     pub last_block: BlockNumber,
     /// Since then, the leader has missed this node's reports, and no proxy has been found.
     pub report_loss_time: Option<MonotonicTime>,
+    /// According to the last push that announced one.
+    pub next_cut: Option<NextCut>,
     /// The cuts above `watermark` that no earlier update contained, ascending.
     pub cuts: Vec<Arc<Cut>>,
     /// The blocks above `watermark` in which no shard has input or a deferred payment.
@@ -148,4 +150,11 @@ pub struct FeedUpdate {
     /// The last cut position of this node's streams in the current epochs. It includes the cuts
     /// that the watermark passed before any update contained them.
     pub cut_positions: BTreeMap<ShardId, u64>,
+}
+
+/// When the timer of `leader` cuts next, plus the delay of the push that announced it.
+#[derive(Clone, Copy, Debug)]
+pub struct NextCut {
+    pub leader: NodeId,
+    pub time: MonotonicTime,
 }

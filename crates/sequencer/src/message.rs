@@ -8,8 +8,13 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
 use mergeledger_protocol::{
-    config::AdminCommand, cut::ReplicaReport, extensible, flow::LoadReport, positional,
-    routes::Routes, rules::RulesVersion,
+    config::AdminCommand,
+    cut::ReplicaReport,
+    extensible,
+    flow::{ClusterLoad, LoadReport},
+    positional,
+    routes::Routes,
+    rules::RulesVersion,
 };
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
 use serde::{Deserialize, Serialize};
@@ -161,7 +166,7 @@ pub(crate) struct Push {
     pub time_to_next_cut: Duration,
     /// The fastest commit of this leadership, with which a successor compares its own.
     pub min_commit_duration: Option<Duration>,
-    pub admission_limit: u64,
+    pub cluster_load: ClusterLoad,
     #[serde(with = "extensible")]
     pub routes: Arc<Routes>,
     /// Those of the push's recipients whose reports do not reach the leader.

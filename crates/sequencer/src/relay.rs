@@ -57,10 +57,10 @@ impl Relay {
         if self.reports.is_empty() {
             return;
         }
+        let min_time = block_interval / MIN_TIME_TO_CUT_DIVISOR;
         let deadline = *self.deadline.get_or_insert_with(|| {
             // The margin shrinks geometrically, so late reports cause few further messages. The second
             // relay only backs up the first, and saves messages with a smaller margin.
-            let min_time = block_interval / MIN_TIME_TO_CUT_DIVISOR;
             let time_to_cut = min_time
                 + compute_time_to_cut(context.now + min_time, self.next_cut_time, block_interval);
             let margin =
@@ -68,6 +68,16 @@ impl Relay {
             let delay = time_to_cut - margin;
             context.now + delay.min(context.limits.keepalive_interval)
         });
+        // A leader whose push is overdue is paused or busy. To keep its backlog short, the first relay
+        // waits until just before the following cut, and the second for one more keepalive.
+        let keepalive_interval = context.limits.keepalive_interval;
+        let hold_duration = (block_interval - min_time).min(keepalive_interval)
+            + keepalive_interval * u32::from(!self.is_primary);
+        if context.now > self.next_cut_time + block_interval / 2
+            && !context.poll_deadline(self.next_cut_time + hold_duration)
+        {
+            return;
+        }
         if self.awaited_members.is_empty() {
             self.awaited_members.clone_from(&self.members);
         } else if !context.poll_deadline(deadline) {

@@ -119,19 +119,6 @@ impl ReportTable {
         reports.map(|report| report.load).collect()
     }
 
-    /// Returns whether a node that can write has a replica that does not vote yet, and so has no report.
-    pub fn has_recovering_node(&self, context: &Context, state: &State) -> bool {
-        let mut replica_counts = BTreeMap::<NodeId, usize>::new();
-        for &node in state.config.shards.iter().flat_map(|placement| &placement.replicas) {
-            *replica_counts.entry(node).or_default() += 1;
-        }
-        replica_counts.into_iter().any(|(node, replica_count)| {
-            self.find_recent_report(context, node).is_some_and(|report| {
-                !report.voter.is_disk_stalled && report.replicas.len() < replica_count
-            })
-        })
-    }
-
     pub fn is_overdue(&self, context: &Context, node: NodeId) -> bool {
         self.get_report_age(context, node) >= context.limits.get_report_timeout()
     }

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use mergeledger_protocol::flow::ClusterLoad;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::{MonotonicTime, NodeId};
 
@@ -33,7 +34,7 @@ pub(crate) struct Router {
     /// Of the last other leader that has pushed one.
     min_commit_duration: Option<Duration>,
     /// The last one that any leader has set, including this node.
-    pub admission_limit: Option<u64>,
+    pub cluster_load: ClusterLoad,
     /// Those of the newest push.
     pub routes: Arc<Routes>,
 }
@@ -60,12 +61,12 @@ impl Router {
     /// Records a sign of life from `leadership`. Returns false if a later leader is known.
     fn observe_leader(&mut self, now: MonotonicTime, leadership: Leadership) -> bool {
         if self.leadership < Some(leadership) {
-            let Self { min_commit_duration, admission_limit, .. } = *self;
+            let Self { min_commit_duration, cluster_load, .. } = *self;
             *self = Self {
                 leadership: Some(leadership),
                 first_push_time: now,
                 min_commit_duration,
-                admission_limit,
+                cluster_load,
                 routes: Arc::clone(&self.routes),
                 ..Self::default()
             };
@@ -95,11 +96,12 @@ impl Router {
         if !self.observe_leader(context.now, push.leadership) {
             return;
         }
-        self.admission_limit = Some(push.admission_limit);
+        self.cluster_load = push.cluster_load;
         self.min_commit_duration = push.min_commit_duration.or(self.min_commit_duration);
         if push.sequence >= self.last_push_sequence {
             self.last_push_sequence = push.sequence;
             self.routes = Arc::clone(&push.routes);
+            context.record_next_cut(push.leadership.node, push.time_to_next_cut);
             let is_overdue = push.overdue_nodes.contains(&context.node);
             self.report_overdue_time =
                 is_overdue.then(|| self.report_overdue_time.unwrap_or(context.now));

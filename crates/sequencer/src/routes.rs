@@ -10,10 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_protocol::routes::Routes;
+use mergeledger_protocol::routes::{CONFIRMING_ROW_COUNT, Routes};
+use mergeledger_protocol::rows::{MAX_ROW_COUNT, RowSet};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::context::Context;
+use crate::median::find_lower_median;
 use crate::message::NodeReport;
 use crate::reports::ReportTable;
 use crate::state::State;
@@ -36,6 +38,8 @@ const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 const MIN_BACKOFF: Duration = Duration::from_secs(2);
 /// This long after its return, a node's earlier substitutions no longer count.
 const MAX_BACKOFF: Duration = Duration::from_secs(64);
+/// Of a contended block.
+const ROUND_COUNT: u32 = 9;
 
 pub(crate) struct RoutePlanner {
     routes: Arc<Routes>,
@@ -50,6 +54,8 @@ pub(crate) struct RoutePlanner {
 struct Backoff {
     duration: Duration,
     end_time: MonotonicTime,
+    /// The node has been silent since its substitution. It needs no slot, also while it catches up.
+    was_silent: bool,
 }
 
 /// A node that holds a voting replica.
@@ -67,7 +73,8 @@ type Members = BTreeMap<NodeId, Member>;
 impl RoutePlanner {
     /// Continues with the previous leader's `routes`.
     pub fn new(now: MonotonicTime, routes: Arc<Routes>) -> Self {
-        let backoff = Backoff { duration: MIN_BACKOFF, end_time: now + MIN_BACKOFF };
+        let backoff =
+            Backoff { duration: MIN_BACKOFF, end_time: now + MIN_BACKOFF, was_silent: false };
         let backoffs = routes.substituted_nodes.iter().map(|&node| (node, backoff)).collect();
         Self {
             routes,
@@ -85,7 +92,7 @@ impl RoutePlanner {
     }
 
     pub fn update_routes(&mut self, context: &Context, state: &State, reports: &ReportTable) {
-        let rows = 0..state.config.row_count;
+        let rows = state.config.get_row_roles().get_active_rows().iter();
         let shards_by_row = Vec::from_iter(rows.clone().map(|row| list_row_shards(row, state)));
         let get_age = |&node: &NodeId| reports.get_report_age(context, node);
         // The median row has not failed, because a majority of the rows is up.
@@ -164,7 +171,7 @@ impl RoutePlanner {
         if self.routes.is_substituted(node) { delay.mul_f64(FOLLOWER_DELAY_FACTOR) } else { delay }
     }
 
-    /// A row's nodes wait for each other, so lags count from the row's median. A node whose report
+    /// A row's executors wait for each other, so their lags count from the row's median. A node whose report
     /// is older than `max_age` is silent.
     fn collect_row(
         &self,
@@ -188,7 +195,9 @@ impl RoutePlanner {
         let create_member = |(node, shards)| {
             let (processing_time, lag) = measurements.get(&node).copied().unwrap_or_default();
 
-            let delay = processing_time.min(MAX_BACKOFF).max(lag.saturating_sub(row_lag));
+            let lag =
+                if self.routes.is_substituted(node) { lag } else { lag.saturating_sub(row_lag) };
+            let delay = processing_time.min(MAX_BACKOFF).max(lag);
             // A new leader has no reports yet, and must not take that for a recovery.
             let is_unknown = self.routes.is_substituted(node) && !measurements.contains_key(&node);
             let delay =
@@ -215,41 +224,57 @@ impl RoutePlanner {
         };
         let mut candidates: Vec<_> = members.iter().filter(is_candidate).collect();
         // Following lowers a node's delay, so slow nodes that compete for a slot would take turns.
-        // A follower yields only to a node that is silent, or whole seconds further behind.
+        // A follower yields only to a node that is silent, or far slower.
+        let yield_delay = config.get_timing().control_period * 2;
         candidates.sort_by_key(|&(&node, member)| {
             let is_new = !self.routes.is_substituted(node);
-            member.delay.map(|delay| (Reverse(delay.as_secs()), is_new, Reverse(delay)))
+            member.delay.map(|delay| {
+                (Reverse(delay.as_micros() / yield_delay.as_micros()), is_new, Reverse(delay))
+            })
         });
         let count_slots = |row| {
             let row_size = members.values().filter(|member| member.row == row).count();
             (row_size * context.limits.max_substituted_percent).div_ceil(100)
         };
-        let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
+        let mut free_counts: Vec<_> = (0..MAX_ROW_COUNT).map(count_slots).collect();
         let mut selected = BTreeSet::new();
+        let mut intact_rows = config.get_row_roles().get_active_rows();
+        let median_delay = find_lower_median(members.values().filter_map(|member| member.delay));
         for (&node, member) in candidates {
+            let remaining_rows = intact_rows - RowSet::from_row(member.row);
+            let hop_delay = compute_hop_delay(remaining_rows, context)
+                - compute_hop_delay(intact_rows, context);
+            if hop_delay > config.get_timing().control_period / MIN_DELAY_DIVISOR
+                && member.delay.is_some_and(|delay| delay < median_delay + hop_delay)
+            {
+                continue;
+            }
             // The watermark needs a majority of executions, so no substitution leaves fewer.
-            let is_executing = |&&other: &&NodeId| {
+            let is_executing = |other: NodeId| {
                 other != node && !selected.contains(&other) && members[&other].delay.is_some()
             };
-            let has_executors = |&shard: &ShardId| {
-                config.get_placement(shard).replicas.iter().filter(is_executing).count()
-                    >= config.get_quorum_size()
-            };
-            // A silent node needs no slot.
-            let slot_count = usize::from(member.delay.is_some());
+            let has_executors = |&shard: &ShardId| config.has_quorum(shard, is_executing);
+            let slot_count = usize::from(!self.was_silent(node, member));
             let free_count = &mut free_counts[usize::from(member.row)];
             if *free_count >= slot_count && member.shards.iter().all(has_executors) {
                 *free_count -= slot_count;
                 selected.insert(node);
+                intact_rows = remaining_rows;
             }
         }
         for node in &selected & &self.slow_nodes {
-            self.restart_backoff(node, now);
+            self.restart_backoff(node, self.was_silent(node, &members[&node]), now);
         }
         selected.into_iter().collect()
     }
 
-    fn restart_backoff(&mut self, node: NodeId, now: MonotonicTime) {
+    fn was_silent(&self, node: NodeId, member: &Member) -> bool {
+        member.delay.is_none()
+            || self.routes.is_substituted(node)
+                && self.backoffs.get(&node).is_some_and(|it| it.was_silent)
+    }
+
+    fn restart_backoff(&mut self, node: NodeId, was_silent: bool, now: MonotonicTime) {
         let duration = match self.backoffs.get(&node) {
             None => MIN_BACKOFF,
             Some(backoff) if self.routes.is_substituted(node) || now < backoff.end_time => {
@@ -257,14 +282,19 @@ impl RoutePlanner {
             }
             Some(backoff) => (backoff.duration * 2).min(MAX_BACKOFF),
         };
-        self.backoffs.insert(node, Backoff { duration, end_time: now + duration });
+        self.backoffs.insert(node, Backoff { duration, end_time: now + duration, was_silent });
     }
+}
+
+/// Returns what the hops between rows add to a block's second execution. See [`Routes::find_sender`].
+fn compute_hop_delay(intact_rows: RowSet, context: &Context) -> Duration {
+    let hop_count = CONFIRMING_ROW_COUNT.saturating_sub(intact_rows.len()) as u32;
+    context.max_round_trip / 2 * hop_count * ROUND_COUNT
 }
 
 fn list_row_shards(row: u8, state: &State) -> BTreeMap<NodeId, Vec<ShardId>> {
     let mut shards_by_node = BTreeMap::<_, Vec<_>>::new();
-    for shard in state.config.get_shard_count().iter_shards() {
-        let node = state.config.get_placement(shard).replicas[usize::from(row)];
+    for (shard, node) in state.config.iter_row_replicas(row) {
         shards_by_node.entry(node).or_default().push(shard);
     }
     shards_by_node
@@ -288,10 +318,7 @@ fn mark_nonvoting_nodes(
         members[node].delay.is_some() && !is_disk_stalled && !is_recovering
     };
     let voting_nodes: BTreeSet<_> = members.keys().copied().filter(can_vote).collect();
-    let has_majority = |&shard: &ShardId| {
-        let replicas = config.get_placement(shard).replicas.iter();
-        replicas.filter(|node| voting_nodes.contains(node)).count() >= config.get_quorum_size()
-    };
+    let has_majority = |&shard: &ShardId| config.has_quorum(shard, |it| voting_nodes.contains(&it));
     for (&node, member) in members {
         if member.shards.iter().all(has_majority) {
             let (is_disk_stalled, is_recovering) = find_faults(node, member);
@@ -337,12 +364,6 @@ fn compute_lag(
     let block_count = state.watermark.saturating_sub(durable_block.0).0;
     let lag = reports.early_blocks.estimate_duration(&state.config, block_count);
     lag.saturating_sub(state.config.get_timing().control_period * 2)
-}
-
-fn find_lower_median(values: impl Iterator<Item = Duration>) -> Duration {
-    let mut values: Vec<_> = values.collect();
-    let Some(last_index) = values.len().checked_sub(1) else { return Duration::ZERO };
-    *values.select_nth_unstable(last_index / 2).1
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Measures a window of the log in time. Read barriers are entries, so a count says little about age.
+//! Measures a window of the log in time. With early cuts, a count says little about age.
 
 use mergeledger_types::MonotonicTime;
 

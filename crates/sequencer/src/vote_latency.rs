@@ -13,11 +13,33 @@ use crate::SequencerLimits;
 use crate::context::Context;
 use crate::membership::{MemberId, Membership};
 
-/// The round trip to a majority in this process's last election. Zero if unknown.
+/// A new group needs these for the pre-vote, the vote, the transfer of its state and the first commit.
+const ELECTION_ROUND_TRIP_COUNT: u32 = 4;
+
+/// The round trip to a majority in this process's last election or recovery. Zero if unknown.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct VoteLatency(Duration);
 
 impl VoteLatency {
+    pub fn from_probes(round_trip: Duration, limits: &SequencerLimits) -> Self {
+        Self(round_trip.min(get_max_round_trip(limits)))
+    }
+
+    /// Returns the greatest age of a probe whose response still counts.
+    pub fn compute_status_lifetime(self, limits: &SequencerLimits) -> Duration {
+        (limits.recovery_timeout + self.get_long_round_trip(limits)).min(get_max_round_trip(limits))
+    }
+
+    /// Returns the time without a leader after which a node takes part in recovery.
+    pub fn compute_activity_timeout(self, limits: &SequencerLimits) -> Duration {
+        limits.recovery_timeout + self.get_long_round_trip(limits) * ELECTION_ROUND_TRIP_COUNT
+    }
+
+    /// Returns zero if the default timeouts cover the round trip.
+    fn get_long_round_trip(self, limits: &SequencerLimits) -> Duration {
+        self.find_extended_timeout(limits).map_or(Duration::ZERO, |_| self.0)
+    }
+
     /// Returns the round trip plus a margin, if that exceeds `election_timeout`.
     pub fn find_extended_timeout(self, limits: &SequencerLimits) -> Option<Duration> {
         Some(self.0 * 3 / 2).filter(|&timeout| timeout > limits.election_timeout)
@@ -70,9 +92,13 @@ impl VoteRounds {
         }
     }
 
-    /// No recovery works with a round trip above `recovery_timeout`, so that counts as a pause.
     fn discard_expired_rounds(&mut self, context: &Context) {
-        self.0
-            .retain(|_, round| context.now - round.request_time < context.limits.recovery_timeout);
+        let max_round_trip = get_max_round_trip(&context.limits);
+        self.0.retain(|_, round| context.now - round.request_time < max_round_trip);
     }
+}
+
+/// A longer one counts as a pause. This also bounds the age of the revocations that probes supply.
+fn get_max_round_trip(limits: &SequencerLimits) -> Duration {
+    limits.recovery_timeout * 2
 }

@@ -27,6 +27,8 @@ const REVOKED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory of a decoded request or of a response, without the lists that it owns.
 const REQUEST_BYTES: usize = size_of::<(RequestId, Request)>();
 const RESPONSE_BYTES: usize = size_of::<(RequestId, Response)>();
+/// The encoding of a frame without responses.
+const RESPONSE_HEADER_BYTES: usize = 64;
 
 /// The driver's side of a connection. Dropping it closes the connection.
 pub(crate) struct ClientHandle {
@@ -56,10 +58,12 @@ impl ClientHandle {
         if *self.certificate_status.borrow() == CertificateStatus::Valid {
             self.slot.record_use();
         }
-        let responses = frame.responses.iter();
-        let decoded_bytes: usize =
-            responses.map(|(_, response)| estimate_memory_bytes(response)).sum();
-        self.responses.push_frame(frame, |encoded_bytes| {
+        let (mut encoded_bytes, mut decoded_bytes) = (RESPONSE_HEADER_BYTES, 0);
+        for (_, response) in &frame.responses {
+            encoded_bytes += response.estimate_encoded_bytes();
+            decoded_bytes += estimate_memory_bytes(response);
+        }
+        self.responses.push_frame(encoded_bytes, frame, false, || {
             Some(self.slot.charge_buffer(encoded_bytes + decoded_bytes))
         })
     }

@@ -1,40 +1,38 @@
 //! The threads of a gateway's HTTP connections.
 //!
-//! A connection and its requests stay on one thread. Under work stealing, each request's memory and
-//! locks moved between cores several times. See `journal/http-cost.md`.
+//! A connection, its requests and their client stay on one thread, so no request waits for a lock
+//! or wakes another thread. See `journal/http-cost.md`.
 
-use std::io;
+use std::{io, thread};
 
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 
 use crate::count_available_cores;
 
-/// More threads would only wait for the gateway's one client.
-const MAX_THREAD_COUNT: usize = 16;
+/// Each thread is a client of the nodes, and each client's frames cost them time.
+const MAX_THREAD_COUNT: usize = 8;
 
-/// Can be dropped inside another runtime.
-pub(crate) struct ConnectionThreads(Vec<Runtime>);
+/// Each thread ends when its sender is dropped.
+pub(crate) struct ConnectionThreads(Vec<(Handle, oneshot::Sender<()>)>);
 
 impl ConnectionThreads {
     pub fn start() -> io::Result<Self> {
         let start_thread = |_| {
-            Builder::new_multi_thread().worker_threads(1).thread_name("http").enable_all().build()
+            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let (handle, (stop_sender, stop_receiver)) =
+                (runtime.handle().clone(), oneshot::channel());
+            thread::Builder::new().name("http".into()).spawn(move || {
+                _ = runtime.block_on(stop_receiver);
+                runtime.shutdown_background();
+            })?;
+            Ok((handle, stop_sender))
         };
         let thread_count = count_available_cores().get().min(MAX_THREAD_COUNT);
-        let mut threads = Self(Vec::new());
-        for runtime in (0..thread_count).map(start_thread) {
-            threads.0.push(runtime?);
-        }
-        Ok(threads)
+        (0..thread_count).map(start_thread).collect::<Result<_, _>>().map(Self)
     }
 
-    pub fn list_handles(&self) -> Vec<Handle> {
-        self.0.iter().map(|runtime| runtime.handle().clone()).collect()
-    }
-}
-
-impl Drop for ConnectionThreads {
-    fn drop(&mut self) {
-        self.0.drain(..).for_each(Runtime::shutdown_background);
+    pub fn iter_handles(&self) -> impl Iterator<Item = Handle> {
+        self.0.iter().map(|(handle, _)| handle.clone())
     }
 }

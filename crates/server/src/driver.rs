@@ -14,7 +14,7 @@ use crate::input::Input;
 use crate::legacy_reader::LegacyReader;
 use crate::metrics::ServerStatus;
 use crate::peers::PeerLinks;
-use crate::workers::WorkerPool;
+use crate::workers::{InlineJobs, WorkerPool};
 
 /// How long a shutdown waits for running jobs. Storage is crash-safe, so a timeout loses nothing.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,6 +31,7 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     peers: PeerLinks,
     workers: WorkerPool,
+    inline_jobs: InlineJobs,
     legacy_reader: Arc<LegacyReader>,
     clients: HashMap<ConnectionId, ClientHandle>,
     next_revocation_check: MonotonicTime,
@@ -52,6 +53,7 @@ impl Driver {
             node,
             clock_origin,
             peers,
+            inline_jobs: InlineJobs::new(workers.get_worker_count()),
             workers,
             legacy_reader,
             clients,
@@ -70,7 +72,7 @@ impl Driver {
         let mut inputs = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
-            if self.node.is_handover_pending() {
+            if self.node.is_shutdown_pending() {
                 self.stop_time = Some(self.read_clock() + HANDOVER_DURATION);
             } else if self.stop_time.is_some_and(|time| self.read_clock() >= time) {
                 break;
@@ -80,19 +82,37 @@ impl Driver {
             let deadline = (self.clock_origin + outputs.next_deadline.0).into();
             self.dispatch_outputs(outputs);
             self.check_revocations();
-            if timer.deadline() != deadline || timer.is_elapsed() {
-                timer.as_mut().reset(deadline);
-            }
-            tokio::select! {
-                biased;
-                _ = receiver.recv_many(&mut inputs, usize::MAX) => {}
-                () = &mut timer => {}
+            if self.inline_jobs.count_jobs() == 0 {
+                if timer.deadline() != deadline || timer.is_elapsed() {
+                    timer.as_mut().reset(deadline);
+                }
+                tokio::select! {
+                    biased;
+                    _ = receiver.recv_many(&mut inputs, usize::MAX) => {}
+                    () = &mut timer => {}
+                }
+            } else {
+                self.run_inline_job(&mut receiver, &mut inputs).await;
             }
             self.node.handle_link_backlogs(self.read_clock(), |peer| self.peers.find_backlog(peer));
             inputs.drain(..).for_each(|input| self.handle_input(input));
         }
         self.wait_for_jobs(receiver).await;
         Ok(())
+    }
+
+    /// Returns once `inputs` has the job's result, or any input that arrives earlier.
+    async fn run_inline_job(
+        &mut self,
+        receiver: &mut mpsc::UnboundedReceiver<Input>,
+        inputs: &mut Vec<Input>,
+    ) {
+        while inputs.is_empty() {
+            // The sockets may share this thread.
+            tokio::task::yield_now().await;
+            inputs.extend(self.inline_jobs.run_slice().map(Input::JobResult));
+            inputs.extend((0..receiver.len()).map_while(|_| receiver.try_recv().ok()));
+        }
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -139,7 +159,9 @@ impl Driver {
     fn dispatch_outputs(&mut self, outputs: Outputs) {
         for job in outputs.jobs {
             self.running_job_count += 1;
-            self.workers.submit_job(job);
+            if let Err(job) = self.inline_jobs.try_push_job(job) {
+                self.workers.submit_job(job);
+            }
         }
         outputs.legacy_reads.into_iter().for_each(|read| self.legacy_reader.spawn_read(read));
         if !outputs.peer_frames.is_empty() {
@@ -189,6 +211,8 @@ impl Driver {
     async fn wait_for_jobs(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
         // Closing the connections first makes clients and peers fail over at once.
         drop((self.clients, self.peers));
+        // They write nothing to the disk.
+        self.running_job_count -= self.inline_jobs.count_jobs();
         let receive_results = async {
             while self.running_job_count > 0
                 && let Some(input) = receiver.recv().await

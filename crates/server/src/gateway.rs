@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 
 use axum::routing::get;
 use mergeledger_transport::{Credentials, TlsAcceptor};
+use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::certificate_metric::create_certificate_registry;
 use crate::connection_table::ConnectionTable;
 use crate::connection_threads::ConnectionThreads;
-use crate::http::{HttpApi, HttpRoutes, serve_http};
+use crate::http::{ApiRouter, HttpRoutes, serve_http};
 use crate::monitoring::{create_failure, create_liveness_router, create_metrics_response};
 use crate::{ServerError, listener::bind_listener};
 
@@ -56,7 +58,10 @@ impl Registration {
 pub struct GatewayServer {
     pub listen_address: SocketAddr,
     pub tls: Option<TlsAcceptor>,
-    pub api: HttpApi,
+    /// Gets each thread's index, inside that thread's runtime.
+    pub create_router: Box<dyn Fn(usize) -> ApiRouter>,
+    /// Appended to `/metrics`.
+    pub registry: Registry,
     pub credentials: Credentials,
     /// The longest wait for the requests in progress after the stop signal.
     pub drain_timeout: Duration,
@@ -69,28 +74,37 @@ impl GatewayServer {
         check_readiness: impl FnOnce() -> F + Clone + Send + Sync + 'static,
         stop_signal: impl Future<Output = ()>,
     ) -> Result<(), ServerError> {
-        let Self { listen_address, tls, api, credentials, drain_timeout } = self;
+        let Self { listen_address, tls, create_router, registry, credentials, drain_timeout } =
+            self;
         let registration = Registration::default();
         let check_registration = registration.clone();
         let get_readiness = async move || {
             check_registration.record_check().map_err(|reason| create_failure(&reason))?;
             check_readiness().await.map(|()| "ok\n").map_err(|reason| create_failure(&reason))
         };
-        let registries = Arc::new([create_certificate_registry(&credentials)?, api.registry]);
+        let registries = Arc::new([create_certificate_registry(&credentials)?, registry]);
         let monitoring = create_liveness_router()
             .route("/readyz", get(get_readiness))
             .route("/metrics", get(async move || create_metrics_response(&registries.each_ref())));
-        let is_stopping = Arc::clone(&registration.is_stopping);
-        let routes = HttpRoutes { monitoring, api: api.router, is_stopping };
+        let create_routes = |(index, runtime): (usize, Handle)| {
+            let (_context, is_stopping) = (runtime.enter(), Arc::clone(&registration.is_stopping));
+            let routes = HttpRoutes {
+                monitoring: monitoring.clone(),
+                api: create_router(index),
+                is_stopping,
+            };
+            (runtime.clone(), Arc::new(routes))
+        };
         let threads = ConnectionThreads::start()?;
+        let routes = threads.iter_handles().enumerate().map(create_routes).collect();
         let listener = bind_listener(listen_address)?;
         tracing::info!(address = %listener.local_addr()?, is_https = tls.is_some(), "listening");
-        let connections = (ConnectionTable::from_open_file_limit(), threads.list_handles());
+        let table = ConnectionTable::from_open_file_limit();
         let stop_signal = async {
             stop_signal.await;
             registration.deregister().await;
         };
-        let drain = serve_http(listener, tls, routes, connections, stop_signal).await;
+        let drain = serve_http(listener, tls, table, routes, stop_signal).await;
         tracing::info!("stopping");
         if timeout(drain_timeout, drain.close_connections()).await.is_err() {
             tracing::warn!(?drain_timeout, "dropped the requests that were still in progress");

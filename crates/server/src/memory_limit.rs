@@ -13,8 +13,9 @@ pub fn find_memory_bytes() -> Option<u64> {
     read_memory_limit(Path::new("/"))
 }
 
-pub(crate) fn choose_index_memory_bytes() -> Option<u64> {
-    find_memory_bytes().map(compute_index_memory_bytes)
+/// Returns the default of `history_cache_mib`, in bytes, for each of `node_count` nodes on this machine.
+pub fn choose_index_memory_bytes(node_count: usize) -> Option<u64> {
+    find_memory_bytes().map(|bytes| compute_index_memory_bytes(bytes / node_count.max(1) as u64))
 }
 
 fn compute_index_memory_bytes(memory_bytes: u64) -> u64 {

@@ -59,28 +59,20 @@ impl<F: Serialize> SendQueue<F> {
         Arc::new(Self { state, frame_pushed: Notify::new(), max_bytes, write_batch_bytes })
     }
 
-    /// `charge_buffer` gets the encoded size, and its result is kept until the frame is written.
+    /// `encoded_bytes` may be an estimate. The result of `charge_buffer` is kept until the frame is written.
     pub fn push_frame(
-        &self,
-        frame: F,
-        charge_buffer: impl FnOnce(usize) -> Option<BufferCharge>,
-    ) -> Result<(), QueueFull> {
-        self.push_measured_frame(measure_frame(&frame), frame, false, charge_buffer)
-    }
-
-    pub fn push_measured_frame(
         &self,
         encoded_bytes: usize,
         frame: F,
         has_priority: bool,
-        charge_buffer: impl FnOnce(usize) -> Option<BufferCharge>,
+        charge_buffer: impl FnOnce() -> Option<BufferCharge>,
     ) -> Result<(), QueueFull> {
         let mut state = self.lock_state();
         if state.total_bytes >= self.max_bytes {
             return Err(QueueFull);
         }
         state.total_bytes += encoded_bytes;
-        let charge = charge_buffer(encoded_bytes);
+        let charge = charge_buffer();
         let frames = if has_priority { &mut state.priority_frames } else { &mut state.frames };
         frames.push_back(QueuedFrame { frame, encoded_bytes, push_time: Instant::now(), charge });
         drop(state);
@@ -195,7 +187,7 @@ pub(crate) mod tests {
         let queue = SendQueue::with_write_batch(1000, 1);
         for (length, has_priority) in [(100, false), (1, true)] {
             let frame = create_frame(&[length]);
-            queue.push_measured_frame(length, frame, has_priority, |_| None).unwrap();
+            queue.push_frame(length, frame, has_priority, || None).unwrap();
         }
         for length in [1, 100] {
             let expected = mergeledger_protocol::encode(&create_frame(&[length]));
@@ -207,7 +199,7 @@ pub(crate) mod tests {
     fn backlog_includes_a_frame_until_its_write_ends() {
         let (queue, frame) = (SendQueue::new(1000), create_frame(&[100]));
         let find_byte_count = || queue.find_backlog().map(|backlog| backlog.byte_count);
-        queue.push_frame(frame.clone(), |_| None).unwrap();
+        queue.push_frame(measure_frame(&frame), frame.clone(), false, || None).unwrap();
         assert_eq!(find_byte_count(), Some(measure_frame(&frame)));
         let batch = queue.encode_batch();
         assert_eq!(find_byte_count(), Some(measure_frame(&frame)));
@@ -218,9 +210,10 @@ pub(crate) mod tests {
     #[test]
     fn full_queue_rejects_frames_until_it_drains() {
         let queue = SendQueue::new(1000);
-        assert_eq!(queue.push_frame(create_frame(&[1000]), |_| None), Ok(()));
-        assert_eq!(queue.push_frame(create_frame(&[1]), |_| None), Err(QueueFull));
+        let push_frame = |length| queue.push_frame(length, create_frame(&[length]), false, || None);
+        assert_eq!(push_frame(1000), Ok(()));
+        assert_eq!(push_frame(1), Err(QueueFull));
         assert_eq!(queue.encode_batch().0.len(), 1);
-        assert_eq!(queue.push_frame(create_frame(&[1]), |_| None), Ok(()));
+        assert_eq!(push_frame(1), Ok(()));
     }
 }

@@ -122,7 +122,7 @@ fn create_node_options(file: &NodeFile, archive: Option<Archive>) -> NodeOptions
     limits.sequencer.max_rules_version = get_supported_versions().1;
     limits.history.recent_block_count = file.genesis.count_id_window_intervals();
     let configured_bytes = file.history_cache_mib.map(|mib| u64::from(mib.get()) << 20);
-    if let Some(byte_count) = configured_bytes.or_else(choose_index_memory_bytes) {
+    if let Some(byte_count) = configured_bytes.or_else(|| choose_index_memory_bytes(1)) {
         tracing::info!(history_cache_mib = byte_count >> 20, "sized the history index's memory");
         limits.history.index_memory_bytes = byte_count;
     }
@@ -185,14 +185,8 @@ fn start_http(
     };
     let tls = file.is_https_enabled().then(|| create_https_acceptor(&file.credentials));
     let listener = bind_listener(file.http_address)?;
-    let connections = (table, vec![runtime.handle().clone()]);
-    tokio::spawn(serve_http(
-        listener,
-        tls.transpose()?,
-        routes,
-        connections,
-        std::future::pending(),
-    ));
+    let threads = vec![(runtime.handle().clone(), Arc::new(routes))];
+    tokio::spawn(serve_http(listener, tls.transpose()?, table, threads, std::future::pending()));
     Ok(())
 }
 

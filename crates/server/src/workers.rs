@@ -2,6 +2,8 @@
 //!
 //! Idle threads block without spinning, because on one core a spinning thread delays the others.
 
+mod inline_jobs;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
@@ -11,6 +13,7 @@ use mergeledger_node::{
     Job, JobResult, Lane, MAX_ARCHIVE_READ_JOB_COUNT, Task, TaskResult, TaskWork,
 };
 
+pub(crate) use self::inline_jobs::InlineJobs;
 use crate::input::{Input, InputSender};
 use crate::process::lower_thread_priority;
 
@@ -70,6 +73,10 @@ impl WorkerPool {
             lanes.insert(lane, queues.collect::<io::Result<_>>()?);
         }
         Ok(Self { lanes })
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.lanes[&Lane::Compute].len()
     }
 
     pub fn submit_job(&self, Job { lane, tasks, partial_result_bytes }: Job) {

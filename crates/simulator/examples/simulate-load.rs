@@ -55,7 +55,7 @@ struct Arguments {
     steps: Vec<u64>,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// For example, `mergeledger_sequencer::admission=trace` logs every admission limit.
+    /// For example, `mergeledger_node::ingest::window=trace` logs every control period.
     #[arg(long, default_value = "off")]
     filter: String,
 }

@@ -73,10 +73,11 @@ impl Connections {
         if environment.network.draw_disconnect() {
             return self.break_connection(id, Duration::ZERO, environment);
         }
+        let latency = environment.network.draw_latency()
+            + environment.network.distances.get_client_delay(connection.client, connection.node);
         let arrival_time = &mut connection.arrival_times
             [usize::from(matches!(frame, ConnectionEvent::Response(_)))];
-        *arrival_time =
-            (environment.get_time() + environment.network.draw_latency()).max(*arrival_time);
+        *arrival_time = (environment.get_time() + latency).max(*arrival_time);
         environment.scheduler.schedule_at(*arrival_time, Event::Connection(id, frame));
     }
 

@@ -48,7 +48,10 @@ impl Monitor {
         probes: &mut ProbeCounts,
     ) {
         let exchange_messages = frame.messages.iter().filter(|message| {
-            !matches!(message, PeerMessage::Sequencer(_) | PeerMessage::Replica { .. })
+            matches!(
+                message,
+                PeerMessage::Exchange(_) | PeerMessage::Relay { .. } | PeerMessage::Subscribe(_)
+            )
         });
         let exchange_bytes: u64 =
             exchange_messages.map(|message| encode(message).len() as u64).sum();
@@ -161,6 +164,7 @@ pub(crate) fn describe_frame(frame: &PeerFrame) -> String {
             format!("Relay({:?} {:?} to node {target})", bundle.round, bundle.sources)
         }
         PeerMessage::Subscribe(subscription) => format!("{subscription:?}"),
+        PeerMessage::Timestamp(_) | PeerMessage::Echo { .. } => format!("{message:?}"),
         PeerMessage::Replica { shard, message } => {
             format!("shard {shard} {}", describe_replica_message(message))
         }

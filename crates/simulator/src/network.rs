@@ -1,6 +1,6 @@
 //! Decides whether and when a frame arrives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mergeledger_types::NodeId;
@@ -32,19 +32,45 @@ impl FrameFaults {
     }
 }
 
+/// The distances between rows, which add to every frame's random latency. The default has none.
+#[derive(Default)]
+pub(crate) struct Distances {
+    /// Indexed by both rows.
+    pub round_trips: Vec<Vec<Duration>>,
+    pub node_rows: BTreeMap<NodeId, u8>,
+    /// A client without a preferred row is near every node.
+    pub client_rows: BTreeMap<usize, u8>,
+}
+
+impl Distances {
+    pub fn get_peer_delay(&self, from: NodeId, to: NodeId) -> Duration {
+        self.find_delay(self.node_rows.get(&from), to).unwrap_or_default()
+    }
+
+    pub fn get_client_delay(&self, client: usize, node: NodeId) -> Duration {
+        self.find_delay(self.client_rows.get(&client), node).unwrap_or_default()
+    }
+
+    fn find_delay(&self, row: Option<&u8>, node: NodeId) -> Option<Duration> {
+        let round_trips = self.round_trips.get(usize::from(*row?))?;
+        Some(*round_trips.get(usize::from(*self.node_rows.get(&node)?))? / 2)
+    }
+}
+
 pub(crate) struct Network {
     random: Random,
     max_latency: Duration,
     pub faults: FrameFaults,
     pub queues: LinkQueues,
+    pub distances: Distances,
     /// Pairs of sender and receiver.
     blocked_links: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Network {
     pub fn new(random: Random, max_latency: Duration) -> Self {
-        let (faults, queues, blocked_links) = Default::default();
-        Self { random, max_latency, faults, queues, blocked_links }
+        let (faults, queues, distances, blocked_links) = Default::default();
+        Self { random, max_latency, faults, queues, distances, blocked_links }
     }
 
     pub fn block_link(&mut self, from: NodeId, to: NodeId) {

@@ -33,6 +33,9 @@ struct Arguments {
     /// Without copies of recent files, lookups read through the page cache.
     #[arg(long, default_value_t = 512)]
     recent_file_mib: usize,
+    /// As `history_cache_mib`. Up to half of it retains flushed blocks.
+    #[arg(long, default_value_t = 2048)]
+    cache_mib: u64,
 }
 
 fn create_operation(index: u64) -> (Operation, Option<Leg>) {
@@ -78,7 +81,9 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let recent_file_bytes = arguments.recent_file_mib << 20;
-    let options = HistoryOptions { recent_file_bytes, ..HistoryOptions::default() };
+    let index_memory_bytes = arguments.cache_mib << 20;
+    let options =
+        HistoryOptions { recent_file_bytes, index_memory_bytes, ..HistoryOptions::default() };
     let store = Store::new(Arc::new(FileDisk::open(directory.path())?), options);
     let shards = (0..arguments.shard_count).map(|shard| Ok(store.open_shard(ShardId(shard))?.0));
     let shards: Vec<ShardStore> = shards.collect::<Result<_>>()?;
@@ -91,8 +96,9 @@ fn main() -> Result<()> {
             append_block(history, block, end - arguments.block_operation_count..end);
             history.run_maintenance(block)?;
         }
-        if block.0 <= block_count / 2 {
-            continue;
+        // The lookups of the first half decide which blocks are retained.
+        if block.0 == block_count / 2 + 1 {
+            (cpu_times, id_count) = ([Duration::ZERO; 3], 0);
         }
         let recent_start = end.saturating_sub(arguments.recent_operation_count);
         for (cpu_time, range) in cpu_times.iter_mut().zip([recent_start..end, 0..end, end..2 * end])

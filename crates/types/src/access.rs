@@ -82,6 +82,10 @@ impl Principal {
     }
 }
 
-/// A request extension that an HTTP listener adds, and the gateway calls once the token is verified.
-#[derive(Clone)]
-pub struct AuthenticationHook(pub std::sync::Arc<dyn Fn() + Send + Sync>);
+/// An HTTP listener passes it with each request. The gateway keeps it until it has the response.
+pub type AuthenticationHook = std::sync::Arc<dyn AuthenticationObserver>;
+
+pub trait AuthenticationObserver: Send + Sync {
+    /// The gateway calls this once the request's token is verified.
+    fn record_authentication(&self);
+}

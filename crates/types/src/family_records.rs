@@ -30,7 +30,8 @@ pub fn list_parent_lookup_ids(parents: impl IntoIterator<Item = PaymentId>) -> V
 /// An index of any records, in any order and with any repeats.
 #[derive(Default)]
 pub struct FamilyRecords<'a> {
-    records: BTreeMap<PaymentId, &'a StoredOperation>,
+    /// By ID, and for an expiry by its hold.
+    records: BTreeMap<(PaymentId, Option<PaymentId>), &'a StoredOperation>,
     /// By parent: its committed settlement with the highest `settlement_count`, and that count.
     last_commits: BTreeMap<PaymentId, (u32, &'a StoredOperation)>,
 }
@@ -39,7 +40,8 @@ impl<'a> FamilyRecords<'a> {
     pub fn new(records: impl IntoIterator<Item = &'a StoredOperation>) -> Self {
         let mut index = Self::default();
         for record in records {
-            index.records.insert(record.operation.id, record);
+            let key = (record.operation.id, record.to_view().find_expired_hold());
+            index.records.insert(key, record);
             if let Some(settlement) = record.to_view().body.get_settlement()
                 && record.outcome.get_refusal().is_none()
             {
@@ -56,7 +58,8 @@ impl<'a> FamilyRecords<'a> {
     }
 
     pub fn find_record(&self, id: PaymentId) -> Option<&'a StoredOperation> {
-        self.records.get(&id).copied()
+        let (_, &record) = self.records.range((id, None)..).next()?;
+        (record.operation.id == id).then_some(record)
     }
 
     /// Returns the state of `parent` after the last of its committed settlements, if there is one.

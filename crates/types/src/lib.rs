@@ -30,7 +30,7 @@ mod versions;
 mod view;
 mod visibility;
 
-pub use access::{AuthenticationHook, Principal, Role};
+pub use access::{AuthenticationHook, AuthenticationObserver, Principal, Role};
 pub use account::{Account, AccountOpening, AssetTotals, Limits, LimitsPatch, ShardSummary};
 pub use account_set::{AccountSet, MAX_ACCOUNT_RANGE_COUNT};
 pub use action::{Action, Actions};

@@ -52,6 +52,12 @@ pub struct RecordView<'a> {
 }
 
 impl<'a> RecordView<'a> {
+    /// Returns the hold of an expiry. It identifies the record, whose own ID need not be unique.
+    pub fn find_expired_hold(self) -> Option<PaymentId> {
+        let settlement = self.body.get_settlement()?;
+        (settlement.action == SettlementAction::Expire).then_some(settlement.parent)
+    }
+
     /// A refused operation has none.
     #[inline(always)]
     pub fn iter_postings(self) -> Postings<'a> {

@@ -7,8 +7,8 @@ use crate::{
     PaymentId, Settlement,
 };
 
-/// Bounds the memory that one unusual batch can reserve, as a multiple of its own legs.
-const MAX_RESERVATION_FACTOR: usize = 16;
+/// Bounds the memory that one unusual batch can reserve, as a multiple of its own.
+const MAX_RESERVATION_FACTOR: f32 = 64.0;
 
 /// A list of operations with one row each. A plain transfer (one leg, no caller data) is only its
 /// row. The legs and memos of all other transfers share two arrays, so no transfer allocates.
@@ -98,16 +98,23 @@ impl OperationTable {
         self.legs.reserve(additional_count);
     }
 
-    /// Reserves `leg_count` legs for the next `row_count` rows. If that takes a reallocation, it
-    /// assumes the same ratio for all reserved rows, so that the legs are rarely copied again.
-    pub fn reserve_rows_and_legs(&mut self, row_count: usize, leg_count: usize) {
-        self.rows.reserve(row_count);
-        if self.legs.capacity() - self.legs.len() < leg_count {
-            let spare_row_count = self.rows.capacity() - self.rows.len();
-            self.legs.reserve(
-                leg_count * spare_row_count.div_ceil(row_count.max(1)).min(MAX_RESERVATION_FACTOR),
-            );
+    /// Assumes that the table has `decoded_bytes` of an input of `total_bytes`, and that the rest is like
+    /// them. Each array that is too small for that gets some spare capacity too, so it is rarely copied again.
+    pub fn reserve_remainder(&mut self, decoded_bytes: usize, total_bytes: usize) {
+        fn reserve_items<T>(items: &mut Vec<T>, factor: f32) {
+            if (items.capacity() as f32) < items.len() as f32 * factor.min(2.0) {
+                let expected_count = (items.len() as f32 * factor) as usize;
+                items.reserve_exact(
+                    (expected_count + expected_count / 4).saturating_sub(items.len()),
+                );
+            }
         }
+        let factor =
+            (total_bytes as f32 / decoded_bytes.max(1) as f32).clamp(1.0, MAX_RESERVATION_FACTOR);
+        reserve_items(&mut self.rows, factor);
+        reserve_items(&mut self.legs, factor);
+        reserve_items(&mut self.bodies, factor);
+        reserve_items(&mut self.actors, factor);
     }
 
     #[inline]
@@ -197,6 +204,7 @@ impl OperationTable {
     }
 
     /// Replaces the `parent_state` of operation `index`, which must be a settlement.
+    #[inline]
     pub fn set_parent_state(&mut self, index: usize, state: ParentState) {
         if let RowContent::Other { body_index } = self.rows[index].content
             && let Body::Settlement(settlement) = &mut self.bodies[body_index as usize]
@@ -269,8 +277,10 @@ impl OperationTable {
         }
     }
 
-    #[inline]
-    fn push_other_body(&mut self, id: PaymentId, body: Body) {
+    /// `body` must not be a transfer.
+    #[inline(always)]
+    pub fn push_other_body(&mut self, id: PaymentId, body: Body) {
+        assert!(!matches!(body, Body::Transfer { .. }), "the body of operation {id} is a transfer");
         let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
         self.bodies.push(body);
         self.rows.push(OperationRow { id, content: RowContent::Other { body_index } });

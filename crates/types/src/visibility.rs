@@ -51,14 +51,33 @@ impl Scope {
         match &mut stored.operation.body {
             Body::Transfer { legs, .. } => legs.retain(|leg| is_visible(leg)),
             Body::Settlement(settlement) => {
-                if let SettlementAction::Capture { extra_legs, .. } = &mut settlement.action {
-                    extra_legs.retain(|leg| is_visible(leg));
-                }
                 settlement.legacy = None;
-                for leg in settlement.parent_state.iter_mut().flat_map(|state| &mut state.legs) {
-                    if !(can_read_payee || self.can_read_any([leg.source, leg.payer])) {
-                        *leg = ParentLeg::HIDDEN;
+                if let Some(state) = &mut settlement.parent_state {
+                    for leg in &mut state.legs {
+                        if !(can_read_payee || self.can_read_any([leg.source, leg.payer])) {
+                            *leg = ParentLeg::HIDDEN;
+                        }
                     }
+                    if let Some(hold) = &mut state.hold {
+                        hold.to.take_if(|_| state.legs[0] == ParentLeg::HIDDEN);
+                    }
+                }
+                // The request repeats the payee and the amounts of legs. A refusal has no actual ones.
+                let legs = stored.actual_legs.as_deref().unwrap_or_default();
+                match &mut settlement.action {
+                    SettlementAction::Capture { portion, to, extra_legs, .. } => {
+                        extra_legs.retain(|leg| is_visible(leg));
+                        if !is_own && !legs.first().is_some_and(is_visible) {
+                            portion.amount = None;
+                            to.take_if(|&mut to| !self.can_read_account(to));
+                        }
+                    }
+                    SettlementAction::Refund(portions)
+                        if !is_own && (legs.is_empty() || !legs.iter().all(is_visible)) =>
+                    {
+                        portions.iter_mut().for_each(|portion| portion.amount = None);
+                    }
+                    _ => {}
                 }
                 stored.actual_legs = (stored.actual_legs)
                     .map(|legs| legs.iter().copied().filter(is_visible).collect());

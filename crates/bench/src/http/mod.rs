@@ -1,5 +1,6 @@
 //! A pool of HTTP/1.1 connections to nodes or gateways, each with one request at a time.
 
+mod coalescing;
 mod connection;
 mod json;
 mod multiplexed;

@@ -1,16 +1,19 @@
 //! One HTTP/2 connection with any number of concurrent requests. It moves to the next URL when its
-//! server fails.
+//! server fails or is overloaded.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::{Builder, SendRequest};
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response, Uri};
+use hyper::{Method, Request, Response, StatusCode, Uri};
 use mergeledger_client::ClientOptions;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::coalescing::CoalescingStream;
 use super::connection::{
     ConnectionError, DEFAULT_RETRY_DELAY, HttpTargets, Protocol, find_retry_delay,
 };
@@ -18,6 +21,9 @@ use crate::BenchError;
 
 /// Of the connection and of each stream. Flow control then delays no response.
 const RECEIVE_WINDOW_BYTES: u32 = 1 << 24;
+
+/// A connection leaves an overloaded server only after a random delay, so that not all leave at once.
+const MOVE_DELAYS: Range<Duration> = Duration::ZERO..Duration::from_secs(4);
 
 pub struct ApiRequest {
     pub method: Method,
@@ -42,9 +48,11 @@ pub struct MultiplexedConnection {
 }
 
 struct ConnectionState {
-    /// Increases with each failure, so it also identifies `sender`.
+    /// Increases with each move, so it also identifies `sender`.
     url_index: usize,
     sender: Option<SendRequest<Bytes>>,
+    /// From then on, a 429 moves the connection. The server's first one sets it.
+    move_time: Option<Instant>,
 }
 
 impl MultiplexedConnection {
@@ -54,7 +62,10 @@ impl MultiplexedConnection {
         let sender = result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
             BenchError::Http(format!("cannot connect to {}: {error}", targets.get_url(url_index)))
         })?;
-        Ok(Self { targets, state: Mutex::new(ConnectionState { url_index, sender: Some(sender) }) })
+        Ok(Self {
+            targets,
+            state: Mutex::new(ConnectionState { url_index, sender: Some(sender), move_time: None }),
+        })
     }
 
     /// Repeats the request until its status is final. Returns `None` after the Rust client's timeout.
@@ -88,10 +99,14 @@ impl MultiplexedConnection {
             (state.url_index, state.sender.clone().expect("the connection is open"))
         };
         let result = self.exchange_messages(url_index, sender, request).await;
-        if result.is_err() {
-            let mut state = self.state.lock().await;
-            if state.url_index == url_index {
-                *state = ConnectionState { url_index: url_index + 1, sender: None };
+        if !result.as_ref().is_ok_and(|it| it.status() != StatusCode::TOO_MANY_REQUESTS) {
+            let (mut state, now) = (self.state.lock().await, Instant::now());
+            let draw_time = || now + rand::random_range(MOVE_DELAYS);
+            if state.url_index == url_index
+                && (result.is_err() || *state.move_time.get_or_insert_with(draw_time) <= now)
+            {
+                *state =
+                    ConnectionState { url_index: url_index + 1, sender: None, move_time: None };
             }
         }
         result
@@ -140,7 +155,7 @@ async fn connect_sender(
     let (sender, connection) = Builder::new()
         .initial_window_size(RECEIVE_WINDOW_BYTES)
         .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-        .handshake(targets.connect_stream(url_index, Protocol::Http2).await?)
+        .handshake(CoalescingStream::new(targets.connect_stream(url_index, Protocol::Http2).await?))
         .await?;
     tokio::spawn(connection);
     Ok(sender)

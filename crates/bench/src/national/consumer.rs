@@ -1,142 +1,113 @@
-//! Reads the whole feed during a step, and compares its replay with the ledger.
+//! Reads one generator's partition of the feed during a step, and measures its lag.
 
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use mergeledger_client::{Client, Consistency};
-use mergeledger_types::{BlockNumber, DecidedBlock};
+use mergeledger_client::Client;
+use mergeledger_types::{BlockNumber, DecidedBlock, Partition};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use super::replay::FeedReplay;
 use crate::BenchError;
 use crate::ids::get_unix_time;
-use crate::outcome_totals::OutcomeTotals;
+use crate::outcome_totals::OutcomeDigest;
+use crate::plan::StepPlan;
 use crate::runtime::BackgroundRuntime;
 use crate::session::{RETRY_DELAY, RETRY_TIMEOUT, retry_request};
-use crate::verification::LedgerDigest;
 
-/// The replay has its own thread and an unbounded queue, so that the lag is only the feed's.
+/// What a consumer has read.
+#[derive(Clone, Copy, Default)]
+pub struct ConsumedFeed {
+    /// The longest time from a block's cut to its arrival.
+    pub max_lag: Duration,
+    /// Of the partition's records before `end_block`.
+    pub outcomes: OutcomeDigest,
+    pub end_block: BlockNumber,
+}
+
 pub struct FeedConsumer {
-    client: Client,
     stop_sender: oneshot::Sender<()>,
-    reader: JoinHandle<Result<FeedReader, BenchError>>,
-    replay: JoinHandle<FeedReplay>,
+    task: JoinHandle<Result<ConsumedFeed, BenchError>>,
     _runtime: BackgroundRuntime,
-}
-
-pub struct FinishedConsumer {
-    client: Client,
-    reader: FeedReader,
-    replay: JoinHandle<FeedReplay>,
-    _runtime: BackgroundRuntime,
-}
-
-struct FeedReader {
-    next_block: BlockNumber,
-    sender: mpsc::Sender<Vec<DecidedBlock>>,
-    /// Earlier blocks do not count for `max_lag`. A Unix time.
-    measurement_start: Duration,
-    max_lag: Duration,
 }
 
 impl FeedConsumer {
     /// `connect` returns the client that reads the feed, on the consumer's own thread.
     pub async fn start(
         connect: impl Future<Output = Result<Client, BenchError>> + Send + 'static,
-        first_block: BlockNumber,
-        measurement_start: Duration,
+        plan: &StepPlan,
+        partition: Partition,
     ) -> Result<Self, BenchError> {
         let runtime = BackgroundRuntime::new()?;
         let client = runtime.run_task(connect).await?;
-        let ((sender, receiver), (stop_sender, stop_receiver)) =
-            (mpsc::channel::<Vec<DecidedBlock>>(), oneshot::channel());
-        let replay = tokio::task::spawn_blocking(|| {
-            let mut replay = FeedReplay::default();
-            for blocks in receiver {
-                blocks.chunk_by(|a, b| a.block == b.block).for_each(|it| replay.apply_block(it));
-            }
-            replay
-        });
-        let mut reader = FeedReader {
-            next_block: first_block,
-            sender,
-            measurement_start,
-            max_lag: Duration::ZERO,
-        };
-        let reader_client = client.clone();
-        let reader = runtime.spawn_task(async move {
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let mut reader = FeedReader { client, partition, next_block: plan.opening_block + 1 };
+        let measurement_start = plan.start_time + plan.warmup;
+        let task = runtime.spawn_task(async move {
+            let mut consumed = ConsumedFeed::default();
+            let mut consume_blocks = |blocks: Vec<DecidedBlock>| {
+                let times = blocks.iter().map(|it| Duration::from_micros(it.timestamp_micros));
+                if let Some(time) = times.filter(|&time| time >= measurement_start).min() {
+                    consumed.max_lag = consumed.max_lag.max(get_unix_time().saturating_sub(time));
+                }
+                blocks.iter().for_each(|block| consumed.outcomes.add_block(block));
+                std::future::ready(())
+            };
             tokio::select! {
-                result = reader.read_blocks(&reader_client, None) => result?,
+                result = reader.read_blocks(None, &mut consume_blocks) => result?,
                 _ = stop_receiver => {}
             }
-            Ok(reader)
+            reader.read_current_blocks(consume_blocks).await?;
+            reader.client.close().await;
+            Ok(ConsumedFeed { end_block: reader.next_block, ..consumed })
         });
-        Ok(Self { client, stop_sender, reader, replay, _runtime: runtime })
+        Ok(Self { stop_sender, task, _runtime: runtime })
     }
 
-    /// Reads through the current block. Also returns the longest time from a block's cut to its arrival.
-    pub async fn finish_reading(self) -> Result<(FinishedConsumer, Duration), BenchError> {
-        let Self { client, stop_sender, reader, replay, _runtime } = self;
-        drop(stop_sender);
-        let mut reader = reader.await.expect("the feed reader does not panic")?;
-        let block = retry_request(|| async { Ok(client.get_current_block().await?) }).await?;
-        reader.read_blocks(&client, Some(block)).await?;
-        let max_lag = reader.max_lag;
-        Ok((FinishedConsumer { client, reader, replay, _runtime }, max_lag))
+    /// Reads through the current block.
+    pub async fn finish_reading(self) -> Result<ConsumedFeed, BenchError> {
+        drop(self.stop_sender);
+        self.task.await.expect("the feed reader does not panic")
     }
 }
 
-impl FinishedConsumer {
-    /// Adds the replayed accounts to `expected`, and all violations to `totals`.
-    pub async fn verify_ledger(
-        mut self,
-        checksum_seed: u64,
-        expected: &mut LedgerDigest,
-        totals: &mut OutcomeTotals,
-    ) -> Result<(), BenchError> {
-        let scan = || async { Ok(self.client.scan_accounts(Consistency::Current).await?) };
-        let mut scan = retry_request(scan).await?;
-        // Holds go on expiring.
-        self.reader.read_blocks(&self.client, Some(scan.get_block())).await?;
-        drop(self.reader);
-        let mut replay = self.replay.await.expect("the replay does not panic");
-        while let Some(accounts) = scan.next_page().await? {
-            replay.compare_accounts(&accounts);
-        }
-        replay.finish(checksum_seed, expected, totals);
-        self.client.close().await;
-        Ok(())
-    }
+/// Repeats failed requests, as a real consumer does.
+pub(super) struct FeedReader {
+    pub client: Client,
+    pub partition: Partition,
+    pub next_block: BlockNumber,
 }
 
 impl FeedReader {
-    /// Cancel safe. Repeats failed requests, as a real consumer does.
-    async fn read_blocks(
+    pub async fn read_current_blocks<F: Future<Output = ()>>(
         &mut self,
-        client: &Client,
-        last_block: Option<BlockNumber>,
+        handle_blocks: impl FnMut(Vec<DecidedBlock>) -> F,
     ) -> Result<(), BenchError> {
-        let mut feed = client.export_payments(self.next_block, last_block);
+        let block = retry_request(|| async { Ok(self.client.get_current_block().await?) }).await?;
+        self.read_blocks(Some(block), handle_blocks).await
+    }
+
+    /// Cancel safe if the futures of `handle_blocks` are ready at once.
+    pub async fn read_blocks<F: Future<Output = ()>>(
+        &mut self,
+        last_block: Option<BlockNumber>,
+        mut handle_blocks: impl FnMut(Vec<DecidedBlock>) -> F,
+    ) -> Result<(), BenchError> {
+        let mut feed =
+            self.client.export_payments(self.next_block, last_block).with_partition(self.partition);
         let mut last_success_time = Instant::now();
         loop {
-            let blocks = match feed.next_blocks().await {
-                Ok(Some(blocks)) => blocks,
+            match feed.next_blocks().await {
+                Ok(Some(blocks)) => {
+                    self.next_block = feed.get_next_block();
+                    handle_blocks(blocks).await;
+                    last_success_time = Instant::now();
+                }
                 Ok(None) => return Ok(()),
                 Err(error) if last_success_time.elapsed() > RETRY_TIMEOUT => {
                     return Err(error.into());
                 }
-                Err(_) => {
-                    tokio::time::sleep(RETRY_DELAY).await;
-                    continue;
-                }
-            };
-            let times = blocks.iter().map(|block| Duration::from_micros(block.timestamp_micros));
-            if let Some(time) = times.filter(|&time| time >= self.measurement_start).min() {
-                self.max_lag = self.max_lag.max(get_unix_time().saturating_sub(time));
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
             }
-            (self.next_block, last_success_time) = (feed.get_next_block(), Instant::now());
-            self.sender.send(blocks).expect("the replay ends after its sender");
         }
     }
 }

@@ -8,6 +8,7 @@ use futures_util::stream::{FuturesUnordered, SelectAll};
 use futures_util::{FutureExt, StreamExt, stream};
 use mergeledger_national::{Attempt, Generator, Key, Plan, Request, Write, WriteKind};
 use mergeledger_types::{BlockNumber, Outcome, PaymentId, RefusalReason};
+use tokio::task::unconstrained;
 use tokio::time::MissedTickBehavior;
 
 use super::convert_to_micros;
@@ -56,7 +57,8 @@ pub async fn drive_callers(
     warmup: Duration,
 ) -> Result<StepResult, BenchError> {
     let drive = |caller| Caller { measurement_start: warmup, ..caller }.send_traffic(start_time);
-    let tasks = callers.into_iter().map(|caller| tokio::spawn(drive(caller)));
+    // Each time that tokio's budget ran out, the task would poll all its ready requests in vain.
+    let tasks = callers.into_iter().map(|caller| tokio::spawn(unconstrained(drive(caller))));
     let (results, cpu_usage) = measure_thread(try_join_all(tasks)).await;
     let mut merged = StepResult::default();
     for result in results.expect("a caller neither panics nor is aborted") {
@@ -74,7 +76,7 @@ impl Caller {
         http_callers: Vec<HttpCaller>,
     ) -> Self {
         Self {
-            outbox: Outbox::new(plan.seed ^ generator_index, session.client.clone(), http_callers),
+            outbox: Outbox::new(&plan, generator_index, session.client.clone(), http_callers),
             session,
             generator: Generator::new(plan, generator_index),
             plan,
@@ -94,8 +96,10 @@ impl Caller {
             tokio::select! {
                 _ = ticks.tick(), if is_sending => {
                     let now = start_time.elapsed();
-                    is_sending = self.queue_due_requests(now) || now < self.plan.duration;
-                    self.send_due_batches(is_sending.then(|| now + tick_interval), &mut pending);
+                    let is_generating = self.queue_due_requests(now) || now < self.plan.duration;
+                    self.result.measurements.failed_read_count += self.outbox.drop_old_reads(now);
+                    self.send_due_batches(is_generating.then(|| now + tick_interval), &mut pending);
+                    is_sending = is_generating || self.outbox.has_items();
                 }
                 Some((batch, event)) = pending.batches.next() => {
                     self.record_batch_event(start_time.elapsed(), batch, event?, &mut pending);
@@ -158,9 +162,9 @@ impl Caller {
                     let read = transport.read_balances(ids, BlockNumber(min_block.unwrap_or(0)));
                     self.start_read(items, read, pending);
                 }
-                (Batch::Lookups(lookups), Transport::Native(_)) => {
+                (Batch::Lookups(lookups), Transport::Native(client)) => {
                     let (recent, other) = lookups.into_iter().partition(|(_, lookup)| lookup.1);
-                    self.start_lookup(transport.clone(), recent, pending);
+                    self.start_lookup(Transport::Native(client.clone()), recent, pending);
                     self.start_lookup(transport, other, pending);
                 }
                 (Batch::Lookups(lookups), Transport::Http(..)) => {

@@ -67,7 +67,7 @@ impl HttpCaller {
     ) -> Result<ReadResult, BenchError> {
         let min_block = min_block.max(self.get_newest_block());
         let request = match route {
-            RouteKind::Batch => json::encode_account_lookup(ids, min_block),
+            RouteKind::Batch => json::encode_balance_lookup(ids, min_block),
             RouteKind::Single => {
                 let id = get_only_item(&mut ids.iter());
                 ApiRequest::from_path(format!("/v1/accounts/{id}?min_block={min_block}"))

@@ -66,9 +66,9 @@ pub fn encode_single_write(Write { key, body, .. }: &Write) -> ApiRequest {
     ApiRequest { method, path, idempotency_key: Some(key.to_string()), body: json.into() }
 }
 
-pub fn encode_account_lookup(ids: &[AccountId], min_block: BlockNumber) -> ApiRequest {
+pub fn encode_balance_lookup(ids: &[AccountId], min_block: BlockNumber) -> ApiRequest {
     let append_id = |json: &mut String, id: &AccountId| append_number(json, "", id.0);
-    ApiRequest::from_body("/v1/accounts/lookup", encode_lookup(ids, min_block, append_id))
+    ApiRequest::from_body("/v1/balances/lookup", encode_lookup(ids, min_block, append_id))
 }
 
 pub fn encode_payment_lookup(keys: &[Key], min_block: BlockNumber) -> ApiRequest {
@@ -288,12 +288,12 @@ pub struct ItemResponse<'a> {
     pub id: &'a str,
 }
 
-/// The answer to a lookup of accounts or of payments.
+/// The answer to a lookup of balances or of payments.
 #[derive(Deserialize)]
 pub struct LookupResponse<'a> {
     /// Absent for payments.
     pub block: Option<BlockNumber>,
-    #[serde(borrow, alias = "accounts", alias = "payments")]
+    #[serde(borrow, alias = "balances", alias = "payments")]
     pub found: Vec<ItemResponse<'a>>,
     pub missing: Vec<IgnoredAny>,
 }

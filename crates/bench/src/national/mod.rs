@@ -1,8 +1,8 @@
 //! The `national` workload: the traffic of `mergeledger-national`, sent through Rust clients and HTTP.
 //!
 //! A step creates its own accounts and opening holds (`setup`). Each client then sends one
-//! generator's requests (`driver`, `outbox`, `transport`), while generator 0 reads the whole feed (`consumer`) and replays
-//! it against the ledger's rules (`replay`).
+//! generator's requests (`driver`, `outbox`, `transport`), while each generator reads a partition of the feed (`consumer`).
+//! Afterwards the generators replay the feed against the ledger's rules (`verifier`, `replay`).
 
 mod consumer;
 mod driver;
@@ -13,13 +13,17 @@ mod outbox;
 mod replay;
 mod setup;
 mod transport;
+mod verifier;
+mod window;
 
 use std::time::Duration;
 
-pub use consumer::FeedConsumer;
+pub use consumer::{ConsumedFeed, FeedConsumer};
 pub use driver::{Caller, drive_callers};
 use mergeledger_national::{MIN_ACCOUNT_COUNT, Plan, run_serial_model};
+pub use replay::ReplayResult;
 pub use setup::{create_unlimited_accounts, create_wallets, place_opening_holds};
+pub use verifier::verify_partition;
 
 use crate::plan::StepPlan;
 

@@ -11,13 +11,14 @@ use mergeledger_types::{AccountId, BlockNumber, OperationTable, Outcome, Payment
 
 use super::http_caller::{HttpCaller, RouteKind};
 use super::operations::{convert_key, convert_write};
+use super::window::WindowPermit;
 use crate::BenchError;
 use crate::session::convert_result;
 
-#[derive(Clone)]
 pub enum Transport {
     Native(Client),
-    Http(Arc<HttpCaller>, RouteKind),
+    /// A single item has no permit.
+    Http(Arc<HttpCaller>, RouteKind, Option<WindowPermit>),
 }
 
 /// The writes of one request.
@@ -69,10 +70,11 @@ impl Transport {
                 });
                 events.boxed()
             }
-            Self::Http(caller, route) => {
+            Self::Http(caller, route, permit) => {
                 let ids = operations.map(|operation| operation.id).collect();
                 let submit = async move {
                     let outcomes = caller.submit_writes(route, writes.iter().map(get_write)).await;
+                    drop(permit);
                     let results = outcomes.map(|it| it.into_iter().enumerate().collect());
                     (Arc::new(WriteBatch { writes, ids }), results.map(WriteEvent::Results))
                 };
@@ -95,7 +97,9 @@ impl Transport {
                 let oldest_block = reads.iter().map(|read| read.block).min();
                 Ok(ReadResult::from_block(min_block, oldest_block.unwrap_or(min_block)))
             }
-            Self::Http(caller, route) => caller.read_balances(route, &ids, min_block).await,
+            Self::Http(caller, route, _permit) => {
+                caller.read_balances(route, &ids, min_block).await
+            }
         }
     }
 
@@ -115,7 +119,7 @@ impl Transport {
                     },
                 ))
             }
-            Self::Http(caller, route) => caller.look_up_payments(route, &keys).await,
+            Self::Http(caller, route, _permit) => caller.look_up_payments(route, &keys).await,
         }
     }
 }

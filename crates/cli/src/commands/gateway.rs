@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::ensure;
 use mergeledger_gateway::{LazyGateway, limits::BODY_TIMEOUT};
-use mergeledger_server::{GatewayServer, HttpApi};
+use mergeledger_server::GatewayServer;
 use mergeledger_transport::{Credentials, TlsAcceptor, create_https_acceptor, load_https_acceptor};
 use mergeledger_types::Role;
 
@@ -41,12 +41,19 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let client_options = options.create_client_options();
     // The block interval is unknown until the gateway connects.
     let max_request_timeout = client_options.resolve_timeout(MAX_BLOCK_INTERVAL);
-    let gateway = LazyGateway::new(profile, client_options, None);
-    tokio::spawn(gateway.clone().wait_until_connected());
+    let gateway = LazyGateway::new(profile, client_options);
+    let first_gateway = gateway.clone();
+    let create_router = move |index| {
+        let gateway =
+            if index == 0 { first_gateway.clone() } else { first_gateway.create_sibling() };
+        tokio::spawn(gateway.clone().wait_until_connected());
+        gateway.create_router() as _
+    };
     let server = GatewayServer {
         listen_address: arguments.listen,
         tls,
-        api: HttpApi { router: gateway.create_router(), registry: gateway.create_registry() },
+        create_router: Box::new(create_router),
+        registry: gateway.create_registry(),
         credentials,
         drain_timeout: BODY_TIMEOUT.saturating_add(max_request_timeout),
     };

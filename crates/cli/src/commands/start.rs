@@ -41,7 +41,7 @@ pub fn run_command(arguments: Arguments) -> CommandResult {
     }
     let preferred_row = file.genesis.find_node(file.id).map(|node| node.row);
     let options = ClientOptions { preferred_row, ..ClientOptions::default() };
-    let gateway = LazyGateway::new(create_client_profile(&file), options, Some(core_count));
+    let gateway = LazyGateway::new(create_client_profile(&file), options);
     let api = HttpApi { router: gateway.create_router(), registry: gateway.create_registry() };
     run_node(&file, api, create_client_profile(&file))?;
     Ok(ExitStatus::Success)

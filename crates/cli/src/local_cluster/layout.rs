@@ -51,12 +51,14 @@ impl LocalLayout {
         let has_enough_nodes = self.rows.is_none_or(|count| usize::from(count) <= node_count);
         anyhow::ensure!(has_enough_nodes, "each row needs a node, but --rows exceeds --nodes");
         let cores_per_node = NonZeroUsize::new(count_available_cores().get() / node_count);
+        let history_cache_mib = mergeledger_server::choose_index_memory_bytes(node_count)
+            .and_then(|bytes| NonZeroU32::new((bytes >> 20) as u32));
         let create_node = |ports: &[u16]| NodeSpecification {
             host: Ipv4Addr::LOCALHOST.to_string(),
             port: ports[0],
             http_port: ports[1],
             worker_count: self.workers.or(cores_per_node).or(Some(NonZeroUsize::MIN)),
-            history_cache_mib: None,
+            history_cache_mib,
             local_history_mib: self.local_history_mib,
             rereplication_timeout: self.rereplication_timeout,
             ..NodeSpecification::default()

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::harness::{RecordedLoad, TIMEOUT, TestCluster, get_stderr, wait_until};
 use crate::http_client::HttpClient;
 use crate::resources::read_peak_resident_kib;
+use crate::scopes::create_token;
 
 /// Returns all operations, and the last cursor. Consecutive pages use other nodes.
 fn read_to_end(cluster: &TestCluster, limit: usize) -> (Vec<Value>, String) {
@@ -141,8 +142,11 @@ fn concurrent_readers_take_bounded_memory() {
 }
 
 /// Follows one of four partitions through `last_block`. Each request goes to the next node.
-fn follow_partition(cluster: &TestCluster, partition: usize, last_block: &AtomicU64) -> Vec<Value> {
-    let gateways = [0, 1, 2].map(|node_index| HttpClient::new(cluster, node_index));
+fn follow_partition(
+    gateways: &[HttpClient],
+    partition: usize,
+    last_block: &AtomicU64,
+) -> Vec<Value> {
     let (mut operations, mut cursor, mut block) = (Vec::new(), String::new(), 0);
     let deadline = Instant::now() + 2 * TIMEOUT;
     for http in gateways.iter().cycle() {
@@ -170,16 +174,27 @@ fn follow_partition(cluster: &TestCluster, partition: usize, last_block: &Atomic
     operations
 }
 
-#[test]
-fn partitions_have_each_operation_once_through_a_crash() {
+/// Compares the partitions of a token with the exports of a certificate. Both have `scope_options`.
+fn assert_partitions_equal_the_export(
+    scope_options: &str,
+    load_seconds: u64,
+    inject_faults: impl FnOnce(&TestCluster, &mut RecordedLoad),
+) {
     let cluster = TestCluster::start("--shards 10");
+    let options = format!("--role read {scope_options}");
+    cluster.run_json(&format!("certificate issue --name reader {options}"));
+    let token = create_token(&cluster, "reader", &options).token;
+    // A paused node never answers.
+    let gateways = [0, 1, 2].map(|node_index| {
+        HttpClient::new(&cluster, node_index).with_token(&token).with_timeout(TIMEOUT / 24)
+    });
     let last_block = AtomicU64::new(u64::MAX);
     let partitions = thread::scope(|scope| {
-        let (cluster, last_block) = (&cluster, &last_block);
+        let (cluster, gateways, last_block) = (&cluster, &gateways, &last_block);
         let readers = [0, 1, 2, 3]
-            .map(|index| scope.spawn(move || follow_partition(cluster, index, last_block)));
-        let load = RecordedLoad::start(cluster, "peak", 4);
-        cluster.kill_node(NodeId(2));
+            .map(|index| scope.spawn(move || follow_partition(gateways, index, last_block)));
+        let mut load = RecordedLoad::start(cluster, "peak", load_seconds);
+        inject_faults(cluster, &mut load);
         load.wait_for_exit();
         // The readers end only if `block` advances while their partitions are idle.
         let page = HttpClient::new(cluster, 0).get_path("/v1/accounts?ids=1").expect_status(200);
@@ -187,13 +202,47 @@ fn partitions_have_each_operation_once_through_a_crash() {
         readers.map(|reader| reader.join().unwrap())
     });
     for (index, operations) in partitions.iter().enumerate() {
-        let arguments = format!("export payments --partition {index} --partition-count 4");
+        let arguments = format!(
+            "--profile reader.toml export payments --partition {index} --partition-count 4"
+        );
         assert!(operations.len() > 100 && *operations == cluster.run_json_lines(&arguments, 0));
     }
     // Partitions are consecutive ranges of shards, so a stable sort restores the feed's order.
     let mut operations = partitions.concat();
     operations.sort_by_key(|operation| operation["block"].as_u64());
-    assert!(operations == cluster.run_json_lines("export payments", 0));
+    assert!(operations == cluster.run_json_lines("--profile reader.toml export payments", 0));
+}
+
+#[test]
+fn partitions_have_each_operation_once_through_a_crash() {
+    assert_partitions_equal_the_export("", 4, |cluster, _| cluster.kill_node(NodeId(2)));
+}
+
+/// Pauses the leader, empties a node, and kills all nodes.
+fn inject_fault_sequence(cluster: &TestCluster, load: &mut RecordedLoad) {
+    let leader = cluster.find_leader();
+    cluster.signal_node(leader, Signal::STOP);
+    load.wait_for_commits(2000);
+    cluster.signal_node(leader, Signal::CONT);
+    cluster.wait_until_healthy();
+    cluster.kill_node(leader);
+    fs::remove_dir_all(cluster.get_data_directory(leader)).unwrap();
+    cluster.restart_nodes();
+    cluster.wait_until_healthy();
+    (1..=3).for_each(|node| cluster.kill_node(NodeId(node)));
+    cluster.restart_nodes();
+}
+
+#[test]
+fn partitions_have_each_operation_once_through_a_pause_and_restarts() {
+    assert_partitions_equal_the_export("", 25, inject_fault_sequence);
+}
+
+#[test]
+fn partitions_of_a_read_range_have_each_operation_once_through_a_pause_and_restarts() {
+    // About half of the accounts of `bench`.
+    let options = "--read-accounts 1-300000000000 --namespace reader";
+    assert_partitions_equal_the_export(options, 25, inject_fault_sequence);
 }
 
 #[test]

@@ -322,7 +322,7 @@ fn batch_with_many_legs_is_spread_over_blocks() {
         let leg = json!({"from": if index.is_multiple_of(7) { 3 } else { 1 }, "to": 2, "amount": 1, "asset": 1});
         json!({"id": index.to_string(), "type": "transfer", "legs": vec![leg; 16]})
     };
-    // The rate limit takes 1.8 s for these, which is 9 blocks.
+    // These are 7 slices.
     let results = http.submit_operations(&Vec::from_iter((0..30_000).map(create_transfer)));
     let mut block_sizes = std::collections::BTreeMap::new();
     for (index, result) in results.iter().enumerate() {

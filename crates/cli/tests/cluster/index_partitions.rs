@@ -115,6 +115,37 @@ async fn pages_have_the_order_of_one_indexer_and_reject_its_cursor() {
 }
 
 #[test]
+fn cursor_returns_each_entry_once_although_a_partition_restarts_between_its_pages() {
+    let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
+    let (http, mut indexers) = (HttpClient::new(&cluster, 0), start_indexers(&cluster, 3));
+    cluster.import_accounts([(1, 0)]);
+    (0..3).for_each(|batch| mint_amounts(&http, 20 * batch + 1..=20 * batch + 20));
+    let path = "/v1/accounts/1/entries?limit=7";
+    let expected = read_pages(&http, path, "entries");
+    let mut page = http.get_path(path).expect_status(200);
+    let mut entries = page["entries"].as_array().unwrap().clone();
+    for step in 0.. {
+        let Some(cursor) = page["next_cursor"].as_str().map(String::from) else { break };
+        let indexer = &mut indexers[step as usize % 3];
+        indexer.process = None;
+        mint_amounts(&http, 100 + 10 * step..110 + 10 * step);
+        // Every second restart builds the store again.
+        let (_, port) = indexer.address.split_once(':').unwrap();
+        for suffix in ["", "-wal", "-shm"].into_iter().filter(|_| step % 2 == 1) {
+            std::fs::remove_file(cluster.get_directory().join(format!("{port}.sqlite{suffix}")))
+                .ok();
+        }
+        indexer.restart_process(&cluster);
+        wait_until("the indexers answer", || {
+            let reply = http.get_path(&format!("{path}&min_block=0&cursor={cursor}"));
+            (reply.status != 503).then(|| page = reply.expect_status(200)).is_some()
+        });
+        entries.extend_from_slice(page["entries"].as_array().unwrap());
+    }
+    assert_eq!((entries.len(), entries), (60, expected));
+}
+
+#[test]
 fn read_ends_at_the_block_of_a_lagging_partition() {
     let cluster = TestCluster::start("--nodes 1 --shards 6 --block-interval 20ms");
     let (http, indexers) = (HttpClient::new(&cluster, 0), start_indexers(&cluster, 2));

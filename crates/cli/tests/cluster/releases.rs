@@ -6,13 +6,15 @@ use mergeledger_client::Profile;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_transport::CertificateAuthority;
 use mergeledger_types::{NodeId, Principal, Role};
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use crate::access::{ROLES, assert_certificate_has_role, assert_token_has_role};
 use crate::backup::{
     SMALL_CLUSTER, create_backup, extract_fixture, get_archive_path, restore_cluster,
 };
 use crate::clickhouse::find_free_port;
 use crate::harness::{BackgroundProcess, TestCluster, wait_until};
+use crate::http_client::HttpClient;
 use crate::interruptions::append_to_feed;
 use crate::ledger_content::LedgerContent;
 
@@ -26,8 +28,8 @@ fn lock_fixture_ports(lock_port: u16) -> TcpListener {
     listener.unwrap()
 }
 
-/// Generates the credentials of the nodes, and `admin.toml`.
-fn start_nodes(cluster: &TestCluster) -> Vec<BackgroundProcess> {
+/// Generates the credentials of the nodes, and a profile for `admin` and for each of `clients`.
+fn start_nodes(cluster: &TestCluster, clients: &[(String, Role)]) -> Vec<BackgroundProcess> {
     let read_node_file = |name: &str| -> toml::Table {
         let text = cluster.read_file(name).replace("ARCHIVE", &get_archive_path(cluster));
         toml::from_str(&text).unwrap()
@@ -38,11 +40,12 @@ fn start_nodes(cluster: &TestCluster) -> Vec<BackgroundProcess> {
     let issue_credentials = |principal| {
         authority.issue_credentials_for_hosts(&principal, &["127.0.0.1".to_owned()]).unwrap()
     };
-    let credentials =
-        issue_credentials(Principal::Client { name: "admin".to_owned(), role: Role::Admin });
-    let seed_addresses = genesis.nodes.iter().map(|node| node.address.clone()).collect();
-    let profile = Profile { lineage: None, region: None, seed_addresses, credentials };
-    cluster.write_file("admin.toml", toml::to_string(&profile).unwrap());
+    for (name, role) in clients.iter().cloned().chain([("admin".to_owned(), Role::Admin)]) {
+        let credentials = issue_credentials(Principal::Client { name: name.clone(), role });
+        let seed_addresses = genesis.nodes.iter().map(|node| node.address.clone()).collect();
+        let profile = Profile { lineage: None, region: None, seed_addresses, credentials };
+        cluster.write_file(&format!("{name}.toml"), toml::to_string(&profile).unwrap());
+    }
     let start_node = |id: NodeId| {
         let name = format!("node-{id}.toml");
         let (mut file, credentials) =
@@ -69,7 +72,7 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
         };
         let mut copies = Vec::from(["archive", "offline"].map(restore_archive));
 
-        let _nodes = start_nodes(&cluster);
+        let _nodes = start_nodes(&cluster, &[]);
         wait_until("the node serves", || {
             cluster.get_node_statuses().iter().any(|it| it.is_serving)
         });
@@ -101,13 +104,48 @@ fn archives_backups_cursors_settlements_and_indexes_of_earlier_releases_open() {
     }
 }
 
+/// The fixture has no key, so each certificate is a new one for the principal that 0.4.0 has recorded.
+#[test]
+fn tokens_and_certificates_of_an_earlier_release_keep_their_rights_and_ids() {
+    let _port_lock = lock_fixture_ports(9780);
+    let cluster = extract_fixture("credentials-0.4.0.tar.xz");
+    let names = ROLES.into_iter().zip(Role::ALL).chain([("revoked", Role::Admin)]);
+    let clients = Vec::from_iter(names.map(|(name, role)| (format!("old-{name}"), role)));
+    let _nodes = start_nodes(&cluster, &clients);
+    cluster.wait_until_healthy();
+    let manifest = json!({"token": "", "nodes": [{"http_url": "http://127.0.0.1:9782"}]});
+    cluster.write_file("cluster.json", manifest.to_string());
+    let load_token = |name: &str| {
+        let created: Value = cluster.read_file(&format!("{name}.json")).parse().unwrap();
+        HttpClient::new(&cluster, 0).with_token(created["token"].as_str().unwrap())
+    };
+
+    let transfer = json!({"from": 1, "to": 2, "amount": 1, "asset": 1});
+    let results = cluster.read_file("results.jsonl");
+    for result in results.lines().map(|line| line.parse::<Value>().unwrap()) {
+        let repeat =
+            load_token("pay").send_request("POST /v1/payments", result["id"].as_str(), &transfer);
+        assert_eq!(repeat.expect_status(200)["block"], result["block"]);
+    }
+    let repeat =
+        cluster.run_json("--profile old-pay.toml pay --id known --from 1 --to 2 --amount 1");
+    assert_eq!((&repeat["replayed"], load_token("read").get_balance(2)), (&json!(true), 3));
+
+    load_token("revoked").get_path("/v1/accounts/1").assert_problem(401, "invalid_token");
+    assert!(cluster.run_text("--profile old-revoked.toml account get 1", 1).contains("revoked"));
+    ROLES.iter().for_each(|role| assert_token_has_role(&load_token(role), role));
+    ROLES
+        .iter()
+        .for_each(|role| assert_certificate_has_role(&cluster, &format!("old-{role}"), role));
+}
+
 /// independent-1. Nodes 1 and 2 differ, and node 3 can only copy one of them, so the tie must hold
 /// until node 1 loses its foreign log.
 #[test]
 fn emptied_node_does_not_confirm_its_source_after_an_upgrade() {
     let _port_lock = lock_fixture_ports(9770);
     let cluster = extract_fixture("diverged-cluster-0.4.0.tar.xz");
-    let mut nodes = start_nodes(&cluster);
+    let mut nodes = start_nodes(&cluster, &[]);
     wait_until("a node answers", || !cluster.get_node_statuses().is_empty());
     let output = cluster.run_command("--timeout 60s burn --from 7 --amount 500000 --asset 1");
     let has_outcome = matches!(output.status.code(), Some(0 | 3));

@@ -29,23 +29,23 @@ enum Range {
     Read,
 }
 
-fn start_cluster(options: &str) -> (TestCluster, HttpClient) {
+pub fn start_cluster(options: &str) -> (TestCluster, HttpClient) {
     let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} {options}"));
     cluster.import_accounts([1, 2, 3, 4].map(|id| (id, 1_000_000)));
     let http = HttpClient::new(&cluster, 0);
     (cluster, http)
 }
 
-fn create_token(cluster: &TestCluster, name: &str, options: &str) -> HttpClient {
+pub fn create_token(cluster: &TestCluster, name: &str, options: &str) -> HttpClient {
     let created = cluster.run_json(&format!("token create --name {name} {options}"));
     HttpClient::new(cluster, 0).with_token(created["token"].as_str().unwrap())
 }
 
-fn create_transfer(from: u64, to: u64) -> Value {
+pub fn create_transfer(from: u64, to: u64) -> Value {
     json!({"type": "transfer", "from": from, "to": to, "amount": 10, "asset": 1})
 }
 
-fn create_hold(from: u64, to: Option<u64>) -> Value {
+pub fn create_hold(from: u64, to: Option<u64>) -> Value {
     let mut hold =
         json!({"type": "hold", "from": from, "amount": 10, "asset": 1, "expires_in_seconds": 900});
     to.into_iter().for_each(|to| hold["to"] = to.into());
@@ -53,7 +53,7 @@ fn create_hold(from: u64, to: Option<u64>) -> Value {
 }
 
 /// Returns the ledger-wide ID.
-fn commit_payment(http: &HttpClient, key: &str, body: Value) -> String {
+pub fn commit_payment(http: &HttpClient, key: &str, body: Value) -> String {
     http.send_request("POST /v1/payments", Some(key), body).expect_status(201);
     let payment = http.get_path(&format!("/v1/payments/{key}")).expect_status(200);
     payment.get("uuid").unwrap_or(&payment["id"]).as_str().unwrap().to_owned()
@@ -177,6 +177,7 @@ fn list_http_cases(new_account: u64) -> Vec<HttpCase> {
         ("GET /v1/accounts/3", json!({})),
         ("GET /v1/accounts?ids=3", json!({})),
         ("POST /v1/accounts/lookup", json!({"ids": [3]})),
+        ("POST /v1/balances/lookup", json!({"ids": [3]})),
         ("GET /v1/accounts/3/entries", json!({})),
         ("GET /v1/accounts/3/balance", json!({})),
         ("GET /v1/payments?reference=987654321987", json!({})),
@@ -263,7 +264,7 @@ fn every_route_needs_exactly_its_actions_and_ranges() {
     cluster.assert_audit_passes();
 }
 
-/// They take no client profile, or make only requests that other cases cover.
+/// They take no client profile, or have their cases in `access.rs`.
 const COMMANDS_WITHOUT_CASES: [&str; 14] = [
     "authority",
     "demo",
@@ -367,7 +368,7 @@ fn every_command_needs_exactly_its_actions_and_ranges() {
     });
 }
 
-fn create_owner(cluster: &TestCluster, name: &str, account: u64) -> HttpClient {
+pub fn create_owner(cluster: &TestCluster, name: &str, account: u64) -> HttpClient {
     let ranges = format!("--debit-accounts {account} --read-accounts {account}");
     create_token(cluster, name, &format!("--role pay {ranges} --namespace {name}"))
 }
@@ -498,7 +499,7 @@ fn namespace_separates_ids_and_survives_a_rotation() {
     assert!(text.contains("the action admin"), "{text}");
 }
 
-async fn connect_client(cluster: &TestCluster, name: &str) -> Client {
+pub async fn connect_client(cluster: &TestCluster, name: &str) -> Client {
     let profile = Profile::load(cluster.get_directory().join(format!("{name}.toml"))).unwrap();
     Client::connect(&profile, ClientOptions::default()).await.unwrap()
 }

@@ -36,7 +36,7 @@ impl Client {
         let mut config = self.get_cached_config();
         let max_id = ids.into_iter().max().unwrap_or_default();
         if max_id != ActorId::NONE && config.audit_log.actors.find_actor(max_id).is_none() {
-            config = self.get_current_config().await?;
+            config = Box::pin(self.get_current_config()).await?;
         }
         Ok(config.audit_log.actors.clone())
     }

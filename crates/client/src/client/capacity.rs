@@ -41,9 +41,10 @@ impl CallerCapacity {
         if let Ok(permit) = self.try_acquire_permit(item_count) {
             return Ok(permit);
         }
+        // The box keeps this rare wait out of the future of every call.
         let acquire =
             Arc::clone(&self.semaphore).acquire_many_owned(self.get_permit_count(item_count));
-        let result = tokio::time::timeout(timeout, acquire).await;
+        let result = Box::pin(tokio::time::timeout(timeout, acquire)).await;
         result.map_err(|_| ClientError::Timeout)?.map_err(|_| ClientError::Closed)
     }
 

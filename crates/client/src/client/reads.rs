@@ -26,7 +26,7 @@ impl Client {
         let consistency = self.include_further_drivers(consistency);
         // Several round trips can outlast the readable blocks. A pin also keeps all later blocks.
         let pin = match ids.len() > MAX_READ_KEY_COUNT {
-            true => Some(PinnedBlock::acquire(self, consistency).await?),
+            true => Some(Box::pin(PinnedBlock::acquire(self, consistency)).await?),
             false => None,
         };
         let consistency = pin.as_ref().map_or(consistency, |pin| Consistency::AtLeast(pin.block));

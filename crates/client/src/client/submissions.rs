@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 
 use futures_util::{FutureExt, future::BoxFuture};
 use mergeledger_types::{ActorId, BlockNumber, Operation, OperationTable, PaymentId, Settlement};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 
 use super::access::map_operations;
-use crate::driver::{ResultChunk, Waiter};
+use crate::driver::Waiter;
 use crate::legacy_settlements::{LegacyResult, find_legacy_request, settle_legacy_payment};
+use crate::result_channel::{ResultReceiver, create_result_channel};
 use crate::{BatchResult, Client, ClientError, SubmitResult};
 
 /// The results of one submission, in the order of their arrival.
 pub struct ResultStream {
-    receiver: mpsc::UnboundedReceiver<ResultChunk>,
+    receiver: ResultReceiver,
     unknown_cause: Option<ClientError>,
     /// `None` unless the submission has a settlement.
     settlements: Option<Box<PendingSettlements>>,
@@ -67,7 +68,7 @@ impl ResultStream {
     /// Returns some results, each with its operation's index, or `None` once every operation has
     /// had exactly one. Cancel safe.
     pub async fn next_results(&mut self) -> Option<Vec<(u32, SubmitResult)>> {
-        while let Some((mut results, unknown_cause)) = self.receiver.recv().await {
+        while let Some((mut results, unknown_cause)) = self.receiver.receive_chunk().await {
             self.unknown_cause = unknown_cause.map(|cause| *cause).or(self.unknown_cause.take());
             let Some(settlements) = &mut self.settlements else { return Some(results) };
             results.retain(|(index, result)| !settlements.start_task(*index, result));
@@ -180,7 +181,7 @@ impl Client {
         if self.actor != ActorId::NONE {
             operations.set_actors(0, std::iter::repeat_n(self.actor, operations.len()));
         }
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, receiver) = create_result_channel();
         match permit {
             Ok(permit) => {
                 let driver = self.handle.drivers.select_submission_driver(operations.len());
@@ -197,8 +198,7 @@ impl Client {
             Err(error) => {
                 let results =
                     (0..operations.len() as u32).map(|index| (index, SubmitResult::Unknown));
-                _ = sender
-                    .send((results.collect(), (!operations.is_empty()).then(|| Box::new(error))));
+                sender.send_results(results.collect(), (!operations.is_empty()).then_some(error));
             }
         }
         let has_settlement = operations.may_have_other_bodies()

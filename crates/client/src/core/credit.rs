@@ -1,4 +1,4 @@
-//! The credit that one node has given this client, spent as a token bucket.
+//! The cost that one node allows this client to send until its next grant.
 
 use std::time::Duration;
 
@@ -6,63 +6,49 @@ use mergeledger_protocol::flow::PLAIN_PAYMENT_COST;
 use mergeledger_protocol::timing::Timing;
 use mergeledger_types::MonotonicTime;
 
-/// The most that a client spends per control period before the node has given it a credit.
+/// What a client may spend without a grant, once per `Timing::credit_lifetime`.
 const INITIAL_CREDIT: u64 = 1024 * PLAIN_PAYMENT_COST;
 
 pub struct Credit {
-    timing: Timing,
-    /// The time between flushes that the node asks for.
-    pub flush_period: Duration,
-    /// Per control period.
-    amount: u64,
+    lifetime: Duration,
+    granted_cost: u64,
+    /// One batch may take it above `granted_cost`. The next grant pays for that excess.
+    spent_cost: u64,
     expiry_time: MonotonicTime,
-    /// When the credit will have covered all that was spent.
-    drain_time: MonotonicTime,
 }
 
 impl Credit {
     pub fn new(timing: Timing) -> Self {
-        let (expiry_time, drain_time) = Default::default();
         Self {
-            timing,
-            flush_period: timing.block_interval,
-            amount: INITIAL_CREDIT,
-            expiry_time,
-            drain_time,
+            lifetime: timing.credit_lifetime,
+            granted_cost: INITIAL_CREDIT,
+            spent_cost: 0,
+            expiry_time: MonotonicTime::default(),
         }
     }
 
-    /// The bucket holds more than a period, so that a late flush loses nothing. One batch may overdraw it.
     pub fn is_available(&self, now: MonotonicTime) -> bool {
-        self.drain_time - now < self.get_period() * 5 / 4
+        self.spent_cost < self.granted_cost || now >= self.expiry_time
     }
 
-    /// Returns true if `cost` is more than one flush can spend.
+    /// Returns true if `cost` is more than the next two grants are likely to cover.
     pub fn is_exceeded_by(&self, cost: u64) -> bool {
-        cost as f64 / 2.0
-            > self.amount as f64 * self.get_period().div_duration_f64(self.timing.control_period)
-    }
-
-    fn get_period(&self) -> Duration {
-        self.timing.control_period.max(self.flush_period)
+        cost / 2 > self.granted_cost
     }
 
     pub fn spend_cost(&mut self, now: MonotonicTime, cost: u64) {
+        // The node has dropped this caller, and only a request brings a new grant.
         if now >= self.expiry_time {
-            self.amount = self.amount.min(INITIAL_CREDIT);
+            self.spent_cost = 0;
+            self.renew_credit(now, self.granted_cost.min(INITIAL_CREDIT));
         }
-        let duration = self.timing.control_period.mul_f64(cost as f64 / self.amount as f64);
-        // Only a request brings a new credit, so the wait ends when the node would drop this caller.
-        self.drain_time =
-            (self.drain_time.max(now) + duration).min(now + self.timing.credit_lifetime);
+        self.spent_cost += cost;
     }
 
-    /// A larger credit covers past spending sooner. A smaller one does not make it a larger debt.
-    pub fn renew_credit(&mut self, now: MonotonicTime, amount: u64) {
-        let amount = amount.max(PLAIN_PAYMENT_COST);
-        let ratio = (self.amount as f64 / amount as f64).min(1.0);
-        self.drain_time = now + (self.drain_time - now).mul_f64(ratio);
-        (self.amount, self.expiry_time) = (amount, now + self.timing.credit_lifetime);
+    /// Replaces what is left of the last grant.
+    pub fn renew_credit(&mut self, now: MonotonicTime, granted_cost: u64) {
+        self.spent_cost = self.spent_cost.saturating_sub(self.granted_cost);
+        (self.granted_cost, self.expiry_time) = (granted_cost, now + self.lifetime);
     }
 }
 
@@ -70,15 +56,33 @@ impl Credit {
 mod tests {
     use super::*;
 
+    const START_TIME: MonotonicTime = MonotonicTime(Duration::ZERO);
+
     #[test]
     fn expired_credit_admits_no_burst() {
-        let (timing, start_time) = (Timing::new(Duration::from_secs(1)), MonotonicTime::default());
+        let timing = Timing::new(Duration::from_secs(1));
         let availability = [timing.control_period, timing.credit_lifetime].map(|idle_duration| {
             let mut credit = Credit::new(timing);
-            credit.renew_credit(start_time, 100 * INITIAL_CREDIT);
-            credit.spend_cost(start_time + idle_duration, 2 * INITIAL_CREDIT);
-            credit.is_available(start_time + idle_duration)
+            credit.renew_credit(START_TIME, 100 * INITIAL_CREDIT);
+            credit.spend_cost(START_TIME + idle_duration, 2 * INITIAL_CREDIT);
+            credit.is_available(START_TIME + idle_duration)
         });
         assert_eq!(availability, [true, false]);
+    }
+
+    #[test]
+    fn grant_pays_for_an_excess_and_replaces_a_remainder() {
+        for (spent_cost, expected) in [(40, 100), (130, 70), (250, 0)] {
+            let mut credit = Credit::new(Timing::new(Duration::from_secs(1)));
+            credit.renew_credit(START_TIME, 100);
+            credit.spend_cost(START_TIME, spent_cost);
+            credit.renew_credit(START_TIME, 100);
+            let mut available_cost = 0;
+            while credit.is_available(START_TIME) {
+                credit.spend_cost(START_TIME, 1);
+                available_cost += 1;
+            }
+            assert_eq!(available_cost, expected, "after spent_cost {spent_cost}");
+        }
     }
 }

@@ -203,6 +203,25 @@ impl Dispatcher {
         self.tasks.insert(self.last_task_id, tracked);
     }
 
+    /// Sends a read in flight to the first healthy one of `nodes`, or else later to the same node.
+    pub fn redirect_task(&mut self, now: MonotonicTime, id: TaskId, nodes: &[NodeId]) {
+        const RETRY_DELAY: Duration = Duration::from_millis(25);
+        self.detach_task(id);
+        let tracked = self.tasks.get_mut(&id).expect("the task exists");
+        let is_healthy =
+            |&&node: &&NodeId| self.router.get_health_state(node) == HealthState::Healthy;
+        // Siblings that have the block answer, so a read is redirected again only after they restart.
+        match (tracked.task.target, nodes.iter().find(is_healthy)) {
+            (Target::Shard(_), Some(&node)) => {
+                tracked.state = TaskState::Queued { node };
+                let (link, task) = (self.router.get_link(node), &tracked.task);
+                link.is_urgent = true;
+                link.get_queue(task.get_kind()).insert_task(task.get_caller(), id, task.get_cost());
+            }
+            _ => tracked.state = TaskState::Backoff { until: now + RETRY_DELAY },
+        }
+    }
+
     /// Retries a task in flight, or fails it if a retry cannot help.
     pub fn handle_rejection(&mut self, now: MonotonicTime, id: TaskId, rejection: Rejection) {
         use Rejection::{Overloaded, Unavailable, WrongNode};
@@ -385,11 +404,11 @@ impl Dispatcher {
         for kind in kinds {
             while let Some(id) = self.router.get_link(node).find_sendable_task(now, kind) {
                 let item_count = self.start_attempt(now, node, id, &mut builder);
-                read_key_count += if kind == TaskKind::Read { item_count } else { 0 };
+                read_key_count += if TaskKind::READS.contains(&kind) { item_count } else { 0 };
             }
         }
         let link = self.router.get_link(node);
-        if !link.get_queue(TaskKind::Read).is_empty() {
+        if TaskKind::READS.iter().any(|&kind| !link.get_queue(kind).is_empty()) {
             read_key_count = usize::MAX;
         }
         let backlog_cost = link.get_queue(TaskKind::Batch).get_queued_cost();
@@ -502,8 +521,8 @@ impl Dispatcher {
         let tracked = &self.tasks[&id];
         let Target::Shard(shard) = tracked.task.target else { return };
         let is_batch = tracked.task.get_kind() == TaskKind::Batch;
-        let is_timed_out =
-            now - attempt.start_time > tracked.get_attempt_timeout(self.get_block_interval());
+        let attempt_timeout = tracked.get_attempt_timeout(self.get_block_interval());
+        let is_timed_out = now - attempt.start_time > attempt_timeout;
         let is_skipped = is_batch && self.get_wait_start_time(attempt) < self.progress.settled_time;
         if is_skipped {
             self.router.get_link(attempt.node).health.record_skipped_batch(now);
@@ -512,12 +531,16 @@ impl Dispatcher {
         let alternative = self.router.find_alternative(shard, attempt.node, tracked.attempt_count);
         let alternative_state = alternative.map(|node| self.router.get_health_state(node));
         let has_better_replica = alternative_state.is_some_and(|other| other < health_state);
-        // Only this node's link may be slow, so each other one is tried until it has been slow too.
+        // Only this node's link may be slow, so each other one with fast probes is tried until it has been slow too.
         let mut is_in_transit = is_in_transit;
         if is_in_transit && is_timed_out {
             self.router.get_link(attempt.node).health.record_slow_link(now);
-            is_in_transit =
-                alternative.is_none_or(|node| self.router.get_link(node).health.has_slow_link(now));
+            let late_time = attempt.start_time + attempt_timeout / 2;
+            is_in_transit = alternative.is_none_or(|node| {
+                let link = self.router.get_link(node);
+                link.request_probe(now, &self.progress);
+                !link.health.may_have_faster_link(now, late_time)
+            });
         }
         // A slow node answers batches from its siblings' decisions, but must run each read itself.
         let is_slow_read = (attempt.is_waiting_for_archive && !is_in_transit

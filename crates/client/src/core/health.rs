@@ -84,7 +84,7 @@ pub struct ClusterProgress {
 }
 
 impl ClusterProgress {
-    pub fn get_round_trip(&self) -> Duration {
+    fn get_round_trip(&self) -> Duration {
         self.min_round_trip.unwrap_or_default()
     }
 
@@ -156,9 +156,13 @@ pub struct Health {
     has_reported_lag: bool,
     last_frame_time: MonotonicTime,
     probe: Option<Probe>,
+    /// The node's distance: the fastest of its probes.
+    min_round_trip: Option<Duration>,
     pub partial_frame_time: MonotonicTime,
     /// The `send_time` of the last answered probe. All responses that the node sent before it have arrived.
     answered_probe_send_time: MonotonicTime,
+    /// The `send_time` of the last probe that was answered without a delay.
+    good_probe_send_time: MonotonicTime,
     slow_link_end_time: MonotonicTime,
     next_probe_time: MonotonicTime,
 }
@@ -175,8 +179,10 @@ impl Default for Health {
             has_reported_lag: false,
             last_frame_time: MonotonicTime::default(),
             probe: None,
+            min_round_trip: None,
             partial_frame_time: MonotonicTime::default(),
             answered_probe_send_time: MonotonicTime::default(),
+            good_probe_send_time: MonotonicTime::default(),
             slow_link_end_time: MonotonicTime::default(),
             next_probe_time: MonotonicTime::default(),
         }
@@ -195,6 +201,13 @@ impl Health {
             is_recovering && self.has_skipped_batch,
             is_recovering && self.has_reported_lag,
         )
+    }
+
+    /// Every probe so far may have been slow, so the result is at most that of a good one.
+    pub fn get_round_trip(&self, progress: &ClusterProgress) -> Duration {
+        let nearest = progress.get_round_trip();
+        self.min_round_trip
+            .map_or(nearest, |round_trip| round_trip.min(nearest + MAX_RECOVERY_PROBE_DELAY))
     }
 
     /// Returns true if the caller must send a probe now.
@@ -279,8 +292,10 @@ impl Health {
         self.slow_link_end_time = now + SLOW_LINK_DURATION;
     }
 
-    pub fn has_slow_link(&self, now: MonotonicTime) -> bool {
-        now < self.slow_link_end_time
+    /// Returns whether this link may be faster than one whose transfer has been late since `late_time`.
+    /// A queue that all of the client's links share delays this one's probes too.
+    pub fn may_have_faster_link(&self, now: MonotonicTime, late_time: MonotonicTime) -> bool {
+        now >= self.slow_link_end_time && self.good_probe_send_time >= late_time
     }
 
     /// A node's own report of lag moves new work away. Only a probe or a rejection causes resends.
@@ -303,9 +318,13 @@ impl Health {
         let Some(probe) = self.probe.take() else { return };
         self.answered_probe_send_time = probe.send_time;
         let round_trip = now - probe.send_time;
-        progress.quorum_size = config.get_quorum_size();
+        progress.quorum_size = config.get_row_roles().voting.len() / 2 + 1;
         progress.record_round_trip(now, row, round_trip);
+        self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
         let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;
+        if !is_late {
+            self.good_probe_send_time = probe.send_time;
+        }
         let max_serving_lag = config.get_timing().max_serving_lag;
         progress.early_blocks.record_block(config, node.last_cut_block, now.0.as_micros() as u64);
         let slack_count = progress.early_blocks.count_blocks(config, max_serving_lag);

@@ -61,10 +61,12 @@ impl Link {
         let is_reachable = self.health.get_health_state() != HealthState::Unreachable;
         let is_open = is_reachable && !queue.is_backing_off(now);
         match kind {
-            TaskKind::Batch | TaskKind::Read if !is_open => None,
-            TaskKind::Read if queue.in_flight_count >= MAX_READ_KEY_COUNT => None,
+            TaskKind::Batch | TaskKind::Read | TaskKind::Lookup if !is_open => None,
+            TaskKind::Read | TaskKind::Lookup if queue.in_flight_count >= MAX_READ_KEY_COUNT => {
+                None
+            }
             TaskKind::Batch => queue.find_next_task(self.credit.is_available(now)),
-            TaskKind::Control | TaskKind::Read => queue.find_next_task(true),
+            TaskKind::Control | TaskKind::Read | TaskKind::Lookup => queue.find_next_task(true),
         }
     }
 

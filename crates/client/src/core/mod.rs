@@ -325,7 +325,8 @@ impl ClientCore {
             .record_deadline(schedule, now + Duration::from_micros(frame.submit_deadline_micros));
         link.pacer.slot_limit = NonZeroU32::new(frame.flush_slot_count.into());
         link.pacer.skipped_interval_count = frame.flush_period.saturating_sub(1).into();
-        link.credit.flush_period = schedule.block_interval * link.pacer.get_period();
+        link.pacer.has_new_outcomes |=
+            frame.responses.iter().any(|(_, it)| matches!(it, Response::Executed { .. }));
         frame.credit.inspect(|&credit| link.credit.renew_credit(now, credit));
         self.dispatcher.progress.last_frame_time = now;
         for (request_id, response) in frame.responses {
@@ -480,17 +481,18 @@ impl ClientCore {
                 *entry = (entry.0 || has_operations, entry.1 || has_reads);
             }
         }
-        let round_trip = self.dispatcher.progress.get_round_trip();
         let has_lease = self.dispatcher.has_submission_lease(now);
         let (mut due_flushes, mut next_time) = (Vec::new(), None);
         for (node, link) in self.dispatcher.router.iter_links() {
             let (has_operations, has_reads) = staged.get(&node).copied().unwrap_or_default();
             let has_operations = has_operations
                 || has_lease && link.find_sendable_task(now, TaskKind::Batch).is_some();
-            let has_reads = has_reads || link.find_sendable_task(now, TaskKind::Read).is_some();
+            let has_reads = has_reads
+                || TaskKind::READS.iter().any(|&kind| link.find_sendable_task(now, kind).is_some());
             let time = if link.is_urgent || link.needs_probe {
                 now
             } else if has_operations || has_reads {
+                let round_trip = link.health.get_round_trip(&self.dispatcher.progress);
                 link.pacer.schedule_flush(now, schedule, round_trip, has_operations)
             } else {
                 link.pacer.cancel_flush();

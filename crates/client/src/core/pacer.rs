@@ -26,6 +26,10 @@ const SPACING_PER_READ_KEY: Duration = Duration::from_micros(250);
 /// The least time between two read frames. A sequential caller hardly notices it.
 const MIN_READ_SPACING: Duration = Duration::from_millis(1);
 
+/// With early cuts, a node answers a block shortly before it flushes for the next one. So outcomes divide
+/// the distance to the client's next frame by this much. See `journal/early-cuts.md`.
+const OUTCOME_SPACING_DIVISOR: u32 = 8;
+
 /// While a node allows more slots than a client uses, reads also get up to this many frames per block
 /// interval. A read, unlike an operation, gains from every millisecond.
 const MAX_READ_FLUSHES_PER_BLOCK: u32 = 20;
@@ -66,6 +70,8 @@ pub struct Pacer {
     flush_time: MonotonicTime,
     /// The time of the flush that waiting work was promised.
     slot_time: Option<MonotonicTime>,
+    /// Whether the node has answered a batch since `flush_time`.
+    pub has_new_outcomes: bool,
 }
 
 impl Pacer {
@@ -82,7 +88,8 @@ impl Pacer {
         has_operations: bool,
     ) -> MonotonicTime {
         if let Some(spacing) = self.find_early_spacing(schedule) {
-            return now.max(self.flush_time + spacing);
+            let divisor = if self.has_new_outcomes { OUTCOME_SPACING_DIVISOR } else { 1 };
+            return now.max(self.flush_time + spacing / divisor);
         }
         let schedule = self.limit_schedule(schedule);
         let next_slot_time = self.get_next_slot_time(now, schedule, round_trip);
@@ -114,7 +121,7 @@ impl Pacer {
         read_key_count: usize,
         byte_count: usize,
     ) {
-        self.slot_time = None;
+        (self.slot_time, self.has_new_outcomes) = (None, false);
         let interval_count = (now - self.flush_time).div_duration_f64(schedule.block_interval);
         self.interval_bytes = self.interval_bytes
             * (-interval_count / AVERAGED_INTERVAL_COUNT).exp()

@@ -23,7 +23,7 @@ use super::task::{Owner, Target, Task};
 use super::{CallId, ClientOutput, Reply};
 use crate::{AccountAtBlock, AccountsAtBlock, ClientError};
 
-/// A barrier is an fsync on every voter. After one that several calls shared, the next one starts at
+/// A barrier wakes every voter. After one that several calls shared, the next one starts at
 /// least this much later than it did.
 const SHARED_BARRIER_SPACING: Duration = Duration::from_millis(3);
 

@@ -105,7 +105,7 @@ impl Session {
         }
         match response {
             // The rejection of an abandoned attempt says nothing about the current one.
-            Response::Rejected(_) | Response::ArchiveRead { .. }
+            Response::Rejected(_) | Response::ArchiveRead { .. } | Response::Redirect(_)
                 if attempt_number != tracked.attempt_count || tracked.get_attempt().is_none() => {}
             Response::Rejected(rejection) => {
                 if rejection == Rejection::WrongNode {
@@ -121,6 +121,7 @@ impl Session {
             _ if !tracked.task.accepts_response(&response) => {
                 dispatcher.fail_task(id, ClientError::UnexpectedResponse)
             }
+            Response::Redirect(nodes) => dispatcher.redirect_task(now, id, &nodes),
             Response::Executed { .. } | Response::Resolved { .. } | Response::Replayed { .. } => {
                 self.handle_outcomes(now, dispatcher, node, id, attempt_number, &response)
             }
@@ -135,8 +136,10 @@ impl Session {
                 let task = dispatcher.finish_task(node, id);
                 // Waiting for a slot would limit a bulk read to one window of keys per slot.
                 let link = dispatcher.router.get_link(node);
-                let reads = link.get_queue(TaskKind::Read);
-                link.is_urgent |= reads.in_flight_count == 0 && !reads.is_empty();
+                for kind in TaskKind::READS {
+                    let reads = link.get_queue(kind);
+                    link.is_urgent |= reads.in_flight_count == 0 && !reads.is_empty();
+                }
                 self.handle_answer(dispatcher, task.owner, response);
             }
         }

@@ -67,12 +67,16 @@ pub enum TaskKind {
     /// Sent at once, outside the slots and credits.
     Control,
     Batch,
+    /// Of accounts.
     Read,
+    /// It may wait for the disk, so it does not share the window of account reads.
+    Lookup,
 }
 
 impl TaskKind {
     /// In their order within a flush.
-    pub const ALL: [Self; 3] = [Self::Control, Self::Batch, Self::Read];
+    pub const ALL: [Self; 4] = [Self::Control, Self::Batch, Self::Read, Self::Lookup];
+    pub const READS: [Self; 2] = [Self::Read, Self::Lookup];
 }
 
 pub struct Task {
@@ -171,7 +175,10 @@ impl Task {
     pub fn get_kind(&self) -> TaskKind {
         match self.owner {
             Owner::Batch { .. } => TaskKind::Batch,
-            Owner::Read(..) => TaskKind::Read,
+            Owner::Read(..) => match self.request {
+                Request::Query { query: Query::ReadAccounts(_), .. } => TaskKind::Read,
+                _ => TaskKind::Lookup,
+            },
             _ => TaskKind::Control,
         }
     }
@@ -255,7 +262,8 @@ impl Task {
                 Request::Submit { .. } | Request::Query { .. },
                 Response::ArchiveRead { indices, .. },
             ) => indices.iter().all(|&index| self.has_operation(index)),
-            (Request::GetCurrentBlock, Response::CurrentBlock(_))
+            (Request::Query { .. }, Response::Redirect(_))
+            | (Request::GetCurrentBlock, Response::CurrentBlock(_))
             | (Request::GetConfig, Response::Config(_))
             | (Request::GetAuditLog { .. }, Response::AuditLog(_))
             | (Request::Ping, Response::Pong)

@@ -78,6 +78,8 @@ pub struct FakeCluster {
     pub archive_response: Option<Response>,
     pub archive_query_count: usize,
     cut_block: BlockNumber,
+    /// The `next_cut_time` of each connection's last grant.
+    grant_times: BTreeMap<Connection, Duration>,
     next_cut_time: Duration,
     /// The cost and the operation count of all batches.
     received_totals: (u64, u64),
@@ -112,6 +114,7 @@ impl FakeCluster {
             finished_block: BlockNumber(0),
             barrier_age_block_count: 0,
             export_count: 0,
+            grant_times: BTreeMap::new(),
             export_delay_block_count: 0,
             readable_shard_count: SHARD_COUNT.0,
             archive_response: None,
@@ -150,13 +153,20 @@ impl FakeCluster {
         // Unlike a real node's, this credit ignores the backlog, so a stall causes rejections.
         let (cost, operation_count) = self.received_totals;
         let credit_count = (self.block_capacity * 3 / self.config.nodes.len()) as u64;
-        let credit = (credit_count * cost).checked_div(operation_count);
         let mut frames = BTreeMap::<Connection, ResponseFrame>::new();
         for ((connection, id), response) in mem::take(&mut self.responses) {
             let frame = frames.entry(connection).or_default();
             frame.config_version = self.get_node_config(connection.0).version;
             frame.submit_deadline_micros = remaining.as_micros() as u64;
-            frame.credit = credit;
+            if self.grant_times.insert(connection, self.next_cut_time) != Some(self.next_cut_time) {
+                let batches = self.uncut_batches.iter().filter(|(time, caller, _)| {
+                    caller.0 == connection && *time + interval > deadline
+                });
+                let admitted_count: usize =
+                    batches.map(|(_, _, operations)| operations.len()).sum();
+                let remaining_count = credit_count.saturating_sub(admitted_count as u64).max(1);
+                frame.credit = (remaining_count * cost).checked_div(operation_count);
+            }
             frame.flush_slot_count = self.flush_slot_count;
             frame.flush_period = self.flush_period;
             frame.progress = self.get_progress(connection.0);

@@ -46,6 +46,24 @@ fn lookup_of_an_unreadable_id_fails_alone() {
 }
 
 #[test]
+fn unanswered_lookups_do_not_occupy_the_window_of_account_reads() {
+    let mut harness = Harness::new(3);
+    harness.run_submission(&create_transfers(0..1));
+    harness.cluster.readable_shard_count = 1;
+    let payment = (0..).map(PaymentId).find(|&id| SHARD_COUNT.get_payment_shard(id).0 > 0).unwrap();
+    let account =
+        (0..).map(AccountId).find(|&id| SHARD_COUNT.get_account_shard(id).0 == 0).unwrap();
+    let ids = vec![payment; 2 * MAX_READ_KEY_COUNT];
+    let call = harness.core.find_payments(harness.get_time(), &ids, Consistency::Session);
+    harness.run_for(50);
+    let start_millis = harness.now_millis;
+    harness
+        .run_call(|core, now| core.read_accounts(now, &[account], Consistency::Session))
+        .unwrap();
+    assert!(harness.now_millis - start_millis < 100 && !harness.replies.contains_key(&call));
+}
+
+#[test]
 fn reads_of_a_future_block_do_not_occupy_the_window() {
     let mut harness = Harness::new(3);
     let block = harness.cluster.finished_block + 10;

@@ -78,8 +78,7 @@ fn count_sent_queries(harness: &Harness) -> usize {
 #[test]
 fn page_is_neither_resent_nor_expired_during_a_slow_transfer() {
     let (mut harness, mut call) = start_page_transfer(Duration::from_secs(10));
-    // Only the first page tries each link.
-    for expected_query_count in [3, 4] {
+    for expected_query_count in [1, 2] {
         run_slow_transfers(&mut harness);
         harness.link_faults.clear();
         harness.run_for(100);
@@ -117,8 +116,7 @@ fn page_leaves_a_slow_link_for_one_that_has_not_been_slow() {
 }
 
 #[test]
-#[should_panic(expected = "links-3: a shared slow link carries copies of a page")]
-fn known_bug_first_page_is_resent_over_a_shared_slow_link() {
+fn first_page_is_not_resent_over_a_shared_slow_link() {
     let (mut harness, _) = start_page_transfer(ClientOptions::AUTOMATIC_TIMEOUT);
     run_slow_transfers(&mut harness);
     assert_eq!(

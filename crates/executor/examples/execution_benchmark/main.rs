@@ -98,7 +98,7 @@ fn main() {
     print_costs(&samples);
     print_skew(&samples.payments, arguments.blocks);
     print_outcomes(&samples);
-    print_queries(&ledgers, &workload, ShardCount(arguments.shards));
+    print_queries(&mut ledgers, &workload, ShardCount(arguments.shards));
 }
 
 fn run_worker(
@@ -241,13 +241,17 @@ fn print_outcomes(samples: &Samples) {
     );
 }
 
-fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_count: ShardCount) {
+fn print_queries(
+    ledgers: &mut [(ShardId, ShardLedger)],
+    workload: &Workload,
+    shard_count: ShardCount,
+) {
     const READ_COUNT: usize = 250;
     let mut rng = StdRng::seed_from_u64(0);
     let [mut read_time, mut encode_time, mut decode_time, mut summary_time] = [Duration::ZERO; 4];
     let (mut account_count, mut memory_bytes, mut checkpoint_bytes) = (0, 0, 0);
-    let mut digest = 0;
-    for (shard, ledger) in ledgers {
+    let (mut digest, mut max_pause) = (0, Duration::ZERO);
+    for (shard, ledger) in &mut *ledgers {
         let ids =
             std::iter::repeat_with(|| get_account_id(workload.generate_wallet_number(&mut rng)));
         let ids: Vec<_> = ids
@@ -258,7 +262,8 @@ fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_
         let past_block = ledger.get_block().saturating_sub(u64::from(MAX_AGE) + 1);
         let accounts = measure_call(&mut read_time, || ledger.read_accounts(past_block, &ids));
         assert!(accounts.expect("the block is recent").iter().all(Option::is_some));
-        let checkpoint = measure_call(&mut encode_time, || ledger.encode_checkpoint());
+        let checkpoint =
+            measure_call(&mut encode_time, || encode_checkpoint(ledger, &mut max_pause));
         let loaded = measure_call(&mut decode_time, || {
             ShardLedger::decode_checkpoint(
                 *shard,
@@ -281,9 +286,22 @@ fn print_queries(ledgers: &[(ShardId, ShardLedger)], workload: &Workload, shard_
     let [encode_time, decode_time, summary_time] =
         [encode_time, decode_time, summary_time].map(|time| time / ledgers.len() as u32);
     println!(
-        "per shard: checkpoint {encode_time:.1?}, load {decode_time:.1?}, summary {summary_time:.1?}; per account: {} bytes of memory, {} of checkpoint; {} ns per read of a past block; digest {digest:x}",
+        "per shard: checkpoint {encode_time:.1?}, longest pause for it {max_pause:.1?}, load {decode_time:.1?}, summary {summary_time:.1?}; per account: {} bytes of memory, {} of checkpoint; {} ns per read of a past block; digest {digest:x}",
         memory_bytes / account_count,
         checkpoint_bytes / account_count,
         read_time.as_nanos() as usize / (READ_COUNT * ledgers.len()),
     );
+}
+
+/// Raises `max_pause` to the longest call that needs `ledger`.
+fn encode_checkpoint(ledger: &mut ShardLedger, max_pause: &mut Duration) -> Vec<u8> {
+    let mut pause = Duration::ZERO;
+    let mut encoder = measure_call(&mut pause, || ledger.start_checkpoint(Vec::new()));
+    loop {
+        *max_pause = std::mem::take(&mut pause).max(*max_pause);
+        if !measure_call(&mut pause, || ledger.copy_checkpoint_page(&mut encoder)) {
+            return encoder.finish_checkpoint();
+        }
+        encoder.encode_page();
+    }
 }

@@ -1,38 +1,26 @@
-//! The deltas of holds, settlements and expiries, which take the settlement round.
+//! The links of holds, settlements and expiries, whose legs are known only once they are planned.
 
-use mergeledger_types::{AccountId, AssetId, Hold, Leg, ParentState, SettlementAction};
+use mergeledger_types::{AccountId, AssetId, Hold, Leg, SettlementAction};
 
-use super::{CombinedDemands, DeltaLink, WIDE_LINK_FLAG, combine_links};
-use crate::delta::{Delta, DemandKind, Key, Side, merge_deltas, split_leg};
+use super::links::{LinkList, WIDE_LINK_FLAG};
+use crate::delta::{DemandKind, Key, Side};
 use crate::demand::{DemandClass, DemandKey};
 use crate::holds::OpenHold;
-use crate::message::Messages;
-use crate::options::ExecutionOptions;
 use crate::priority::{Rank, Tier};
 use crate::worklist::Position;
 
 /// The position and the age of a payment.
 type Payment = (Position, u8);
 
-pub struct PlannedDeltas {
-    /// By link.
-    keys: Vec<DemandKey>,
-    links: Vec<DeltaLink>,
-    wide_links: Vec<[u128; 2]>,
-    /// Reused between payments.
-    deltas: Vec<Delta>,
+#[inline(always)]
+fn create_class(age: u8, kind: DemandKind) -> DemandClass {
+    #[cfg(feature = "planted-bugs")]
+    let kind = crate::planted_bugs::inject_demand_kind(kind);
+    DemandClass::from_rank(Rank::new(age, Tier::FIRST)).with_kind(kind)
 }
 
-impl PlannedDeltas {
-    pub fn with_capacity(link_count: usize) -> Self {
-        Self {
-            keys: Vec::with_capacity(link_count),
-            links: Vec::with_capacity(link_count),
-            wide_links: Vec::with_capacity(link_count / 2),
-            deltas: Vec::new(),
-        }
-    }
-
+impl LinkList {
+    #[inline]
     pub fn add_hold(&mut self, payment: Payment, hold: &Hold) {
         self.add_debit(payment, (hold.from, hold.asset), DemandKind::Hold, hold.amount);
     }
@@ -45,105 +33,69 @@ impl PlannedDeltas {
     /// Returns the index of the `Void` link, if `legs` release held funds. Otherwise it is arbitrary.
     pub fn add_settlement(
         &mut self,
-        payment: Payment,
+        payment @ (position, age): Payment,
         action: &SettlementAction,
-        parent: &ParentState,
-        legs: &[Leg],
+        is_parent_hold: bool,
+        mut legs: &[Leg],
     ) -> u32 {
         let (first_link, source) = (self.links.len() as u32, (legs[0].from, legs[0].asset));
-        if parent.hold.is_some() && legs.last().is_some_and(Leg::is_release) {
+        // Only the last leg of a hold's settlement can be a release.
+        if let [earlier_legs @ .., last_leg] = legs
+            && last_leg.is_release()
+            && is_parent_hold
+        {
             self.add_debit(payment, source, DemandKind::Void, 1);
+            legs = earlier_legs;
         }
-        let deltas = legs.iter().copied().filter(|leg| !leg.is_release()).flat_map(split_leg);
-        match (parent.hold.is_some(), matches!(action, SettlementAction::Capture { .. })) {
+        match (is_parent_hold, matches!(action, SettlementAction::Capture { .. })) {
             (true, true) => {
                 self.add_debit(payment, source, DemandKind::Capture, legs[0].amount);
-                let first_netted_link = self.links.len();
-                self.add_netted_deltas(payment, DemandKind::Payment, deltas.skip(1));
+                let (first_netted_link, class) =
+                    (self.links.len(), create_class(age, DemandKind::Payment));
+                self.add_legs(position, class, Some(&legs[0]), &legs[1..]);
                 self.offset_credit(payment, legs[0], first_netted_link);
             }
             (true, false) => {}
-            (false, true) => self.add_netted_deltas(payment, DemandKind::Payment, deltas),
-            (false, false) => self.add_netted_deltas(payment, DemandKind::Refund, deltas),
+            (false, is_capture) => {
+                let kind = if is_capture { DemandKind::Payment } else { DemandKind::Refund };
+                self.add_legs(position, create_class(age, kind), None, legs)
+            }
         }
         first_link
     }
 
-    pub fn combine_demands(self, options: ExecutionOptions) -> (CombinedDemands, Messages) {
-        combine_links((self.keys, self.links, self.wide_links), options)
-    }
-
     /// Nets the `captured` leg against the credit of its payer, if a link from `first_link` on is one.
+    #[inline(always)]
     fn offset_credit(&mut self, payment: Payment, captured: Leg, first_link: usize) {
         let key = Key { account: captured.from, side: Side::Credit, asset: captured.asset };
         let Some(index) = (first_link..self.keys.len()).find(|&it| self.keys[it].to_key() == key)
         else {
             return;
         };
-        let amount = &mut self.links[index].amount;
-        if *amount < WIDE_LINK_FLAG {
-            self.wide_links.push([(*amount).into(); 2]);
-            *amount = WIDE_LINK_FLAG + self.wide_links.len() as u64 - 1;
+        if let amount @ ..WIDE_LINK_FLAG = self.links[index].amount {
+            self.widen_link(index, [amount.into(); 2]);
         }
-        let [net_amount, _] = &mut self.wide_links[(*amount - WIDE_LINK_FLAG) as usize];
+        let [net_amount, _] =
+            &mut self.wide_links[(self.links[index].amount - WIDE_LINK_FLAG) as usize];
         let offset_amount = (*net_amount).min(captured.amount.into());
         *net_amount -= offset_amount;
         if offset_amount > 0 {
-            self.add_debit(
-                payment,
-                (key.account, key.asset),
-                DemandKind::Offset,
-                offset_amount as u64,
-            );
+            let source = (key.account, key.asset);
+            self.add_debit(payment, source, DemandKind::Offset, offset_amount as u64);
         }
     }
 
+    #[inline(always)]
     fn add_debit(
         &mut self,
-        payment: Payment,
+        (position, age): Payment,
         (account, asset): (AccountId, AssetId),
         kind: DemandKind,
         amount: u64,
     ) -> u32 {
-        self.add_link(payment, Key { account, side: Side::Debit, asset }, kind, [amount.into(); 2]);
+        let key =
+            DemandKey::new(create_class(age, kind), Key { account, side: Side::Debit, asset });
+        self.push_link(position, key, amount);
         self.links.len() as u32 - 1
-    }
-
-    fn add_netted_deltas(
-        &mut self,
-        payment: Payment,
-        kind: DemandKind,
-        unmerged_deltas: impl Iterator<Item = Delta>,
-    ) {
-        let mut deltas = std::mem::take(&mut self.deltas);
-        merge_deltas(unmerged_deltas, &mut deltas);
-        for &Delta { key, amount } in &deltas {
-            let opposite_key = Key { side: key.side.get_opposite(), ..key };
-            let opposite = deltas.iter().find(|delta| delta.key == opposite_key);
-            let net_amount = amount.saturating_sub(opposite.map_or(0, |delta| delta.amount));
-            self.add_link(payment, key, kind, [net_amount, amount]);
-        }
-        deltas.clear();
-        self.deltas = deltas;
-    }
-
-    #[inline(always)]
-    fn add_link(
-        &mut self,
-        (position, age): Payment,
-        Key { account, side, asset }: Key,
-        kind: DemandKind,
-        amounts @ [net_amount, gross_amount]: [u128; 2],
-    ) {
-        #[cfg(feature = "planted-bugs")]
-        let kind = crate::planted_bugs::inject_demand_kind(kind);
-        let class = DemandClass::new(Rank::new(age, Tier::FIRST), asset, side).with_kind(kind);
-        let mut amount = gross_amount as u64;
-        if net_amount != gross_amount || gross_amount >= WIDE_LINK_FLAG.into() {
-            amount = WIDE_LINK_FLAG + self.wide_links.len() as u64;
-            self.wide_links.push(amounts);
-        }
-        self.keys.push(DemandKey { account, class });
-        self.links.push(DeltaLink { position, demand_index: 0, amount });
     }
 }

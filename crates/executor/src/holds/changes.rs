@@ -1,14 +1,13 @@
 //! What a block did to the open holds. Each change has the previous value, so it can be undone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AssetId, PaymentId};
 
 use super::{HoldTable, OpenHold};
-
-/// This many holds stay in the second-level cache between two loops over them.
-const CACHED_HOLD_COUNT: usize = 1024;
+use crate::hash::HashSeed;
+use crate::id_set::IdSet;
 
 /// A block has at most one for each hold.
 #[derive(Clone, Copy, Debug)]
@@ -70,12 +69,19 @@ impl HoldChange {
 
 impl HoldTable {
     /// Checks the preconditions of [`Self::apply_changes`] for changes that came from outside.
-    pub fn validate_changes(&self, changes: &[HoldChange]) -> Result<(), DecodeError> {
-        self.prefetch_holds(changes.iter().map(HoldChange::get_id));
-        let mut ids = BTreeSet::new();
-        changes.iter().try_for_each(|change| {
+    pub fn validate_changes(
+        &self,
+        changes: &[HoldChange],
+        seed: HashSeed,
+    ) -> Result<(), DecodeError> {
+        let mut ids =
+            IdSet::with_candidates(changes.iter().map(HoldChange::get_id).collect(), seed);
+        changes.iter().enumerate().try_for_each(|(position, change)| {
+            self.prefetch_later_holds(position, |it| changes.get(it).map(HoldChange::get_id));
             let id = change.get_id();
-            if !ids.insert(id) || self.find_hold(id) != change.get_old_hold() {
+            if ids.find_or_insert(position as u32).is_some()
+                || self.find_hold(id) != change.get_old_hold()
+            {
                 return Err(DecodeError::Malformed("changes do not match the open holds"));
             }
             change.get_new_hold().iter().try_for_each(OpenHold::validate)
@@ -112,26 +118,27 @@ impl HoldTable {
         sums
     }
 
+    /// Each new hold takes the slot of a closed one, for as long as there is one.
     pub fn apply_changes(&mut self, changes: &[HoldChange]) {
-        for changes in changes.chunks(CACHED_HOLD_COUNT) {
-            self.prefetch_holds(changes.iter().map(HoldChange::get_id));
-            let mut closed_ids = changes.iter().filter_map(|change| match change {
-                HoldChange::Closed(hold) | HoldChange::Expired(hold) => Some(hold.id),
-                HoldChange::Placed(_) | HoldChange::Reduced { .. } => None,
-            });
-            for change in changes {
-                match change {
-                    HoldChange::Placed(hold) => match closed_ids.next() {
-                        Some(closed_id) => self.replace_hold(closed_id, hold),
-                        None => self.put_hold(hold),
-                    },
-                    HoldChange::Reduced { .. } => {
-                        change.get_new_hold().iter().for_each(|hold| self.put_hold(hold))
-                    }
-                    HoldChange::Closed(_) | HoldChange::Expired(_) => {}
+        let (mut placed_holds, mut closed_ids) =
+            (Vec::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
+        for change in changes {
+            match change {
+                HoldChange::Placed(hold) => placed_holds.push(hold),
+                HoldChange::Closed(hold) | HoldChange::Expired(hold) => closed_ids.push(hold.id),
+                HoldChange::Reduced { .. } => {
+                    change.get_new_hold().iter().for_each(|hold| self.put_hold(hold))
                 }
             }
-            closed_ids.for_each(|id| self.remove_hold(id));
+        }
+        for position in 0..placed_holds.len().max(closed_ids.len()) {
+            self.prefetch_later_holds(position, |it| placed_holds.get(it).map(|hold| hold.id));
+            self.prefetch_later_holds(position, |it| closed_ids.get(it).copied());
+            match (placed_holds.get(position), closed_ids.get(position)) {
+                (Some(hold), Some(&closed_id)) => self.replace_hold(closed_id, hold),
+                (Some(hold), None) => self.put_hold(hold),
+                (None, _) => self.remove_hold(closed_ids[position]),
+            }
         }
     }
 }

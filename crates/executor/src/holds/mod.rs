@@ -15,7 +15,7 @@ pub use self::changes::HoldChange;
 pub use self::columns::{decode_hold_changes, encode_hold_changes};
 pub use self::page::OpenHold;
 pub use self::replay::HoldReplay;
-pub use self::table::HoldTable;
+pub use self::table::{HoldCopy, HoldTable};
 
 impl OpenHold {
     /// `placed_at_micros` is the time of the block that commits `hold`.

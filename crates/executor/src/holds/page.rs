@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, AssetId, MAX_AMOUNT, PaymentId};
-use xxhash_rust::xxh3::xxh3_64;
 
+use crate::hash::chain_words;
 use crate::table::{prefetch_lines, prefetch_value};
 
 pub const PAGE_HOLD_COUNT: usize = 256;
@@ -62,6 +62,7 @@ impl OpenHold {
         is_exact.then_some((fields << PLACEMENT_BIT_COUNT | self.placed_at_micros, lifetime_millis))
     }
 
+    #[inline(always)]
     pub fn compute_hash(&self) -> u64 {
         hash_words(&self.to_words())
     }
@@ -111,11 +112,9 @@ impl OpenHold {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub fn hash_words(words: &HoldWords) -> u64 {
-    let mut bytes = [[0; 8]; HOLD_WORD_COUNT];
-    bytes.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
-    xxh3_64(bytes.as_flattened())
+    chain_words(0, *words)
 }
 
 /// Returns the payee and the reference.
@@ -156,6 +155,7 @@ impl Row {
     }
 }
 
+#[derive(Clone)]
 pub struct Page {
     rows: Box<[Row; PAGE_HOLD_COUNT]>,
     /// By group, at most its earliest expiry. A removal does not raise it.

@@ -27,6 +27,39 @@ pub struct HoldTable {
     remainders_by_asset: BTreeMap<AssetId, u128>,
 }
 
+/// The holds of a table at one block, without their index.
+pub struct HoldCopy {
+    pages: Vec<Page>,
+    hold_count: usize,
+    checksum: u64,
+}
+
+impl HoldCopy {
+    /// Appends the number of holds, and then for each page a column of each of their words. Appends
+    /// nothing without holds.
+    ///
+    /// # Panics
+    /// If the holds do not match their checksum.
+    pub fn encode_holds(&self, output: &mut Vec<u8>) {
+        if self.hold_count == 0 {
+            return;
+        }
+        encode_into(&self.hold_count, output);
+        let (mut checksum, mut holds) = (0u64, Vec::with_capacity(PAGE_HOLD_COUNT));
+        for (page_index, page) in self.pages.iter().enumerate() {
+            holds.clear();
+            let rows = 0..count_page_holds(self.hold_count, page_index);
+            holds.extend(rows.map(|row| page.get_hold(row).to_words()));
+            checksum = holds.iter().map(hash_words).fold(checksum, u64::wrapping_add);
+            encode_hold_columns(&holds, output);
+        }
+        assert!(
+            checksum == self.checksum,
+            "memory is corrupt: open holds do not match their checksum"
+        );
+    }
+}
+
 impl HoldTable {
     pub fn new(seed: HashSeed) -> Self {
         Self {
@@ -69,15 +102,23 @@ impl HoldTable {
         self.find_slot(id).map(|slot| self.get_hold(slot))
     }
 
-    /// Overlaps the cache misses of later lookups and changes of `ids`.
-    pub fn prefetch_holds(&self, ids: impl Iterator<Item = PaymentId> + Clone) {
-        ids.clone().for_each(|id| self.index.prefetch_id(id));
-        for id in ids {
-            self.index.find_slot(id, |slot| {
-                let (page_index, row) = locate_slot(slot);
-                self.pages[page_index].prefetch_hold(row);
-                false
-            });
+    /// Overlaps the cache misses of lookups or changes of a list of IDs. A loop calls it with each
+    /// `position` in ascending order. `get_id` returns `None` after the list.
+    #[inline(always)]
+    pub fn prefetch_later_holds(
+        &self,
+        position: usize,
+        get_id: impl Fn(usize) -> Option<PaymentId>,
+    ) {
+        const DISTANCE: usize = 12;
+        let list_ids = |distance: usize| {
+            let first_position = if position == 0 { 0 } else { position + distance };
+            (first_position..position + distance + 1).map_while(&get_id)
+        };
+        list_ids(3 * DISTANCE).for_each(|id| self.index.prefetch_id(id));
+        for slot in list_ids(DISTANCE).filter_map(|id| self.index.guess_slot(id)) {
+            let (page_index, row) = locate_slot(slot);
+            self.pages[page_index].prefetch_hold(row);
         }
     }
 
@@ -92,7 +133,7 @@ impl HoldTable {
             .filter(move |&page_index| self.expiry_bounds[page_index] <= timestamp_micros);
         page_indices.flat_map(move |page_index| {
             self.pages[page_index]
-                .iter_due_holds(self.count_page_holds(page_index), timestamp_micros)
+                .iter_due_holds(count_page_holds(self.hold_count, page_index), timestamp_micros)
         })
     }
 
@@ -101,7 +142,7 @@ impl HoldTable {
     pub fn compute_expiry_bound(&mut self, timestamp_micros: u64) -> Option<u64> {
         for page_index in 0..self.pages.len() {
             if self.expiry_bounds[page_index] <= timestamp_micros {
-                let row_count = self.count_page_holds(page_index);
+                let row_count = count_page_holds(self.hold_count, page_index);
                 self.expiry_bounds[page_index] =
                     self.pages[page_index].compute_expiry_bound(row_count, timestamp_micros);
                 if self.expiry_bounds[page_index] <= timestamp_micros {
@@ -139,9 +180,9 @@ impl HoldTable {
 
     /// Returns the slot of `id`, which must be open, after removing it from the totals and the index.
     fn vacate_slot(&mut self, id: PaymentId) -> Slot {
-        let slot = self.find_slot(id).unwrap_or_else(|| panic!("hold {id} is not open"));
+        let slot = self.index.remove_id(id, |slot| get_id(&self.pages, slot) == id);
+        let slot = slot.unwrap_or_else(|| panic!("hold {id} is not open"));
         self.add_to_totals(&self.get_hold(slot), -1);
-        self.index.remove_slot(id, slot);
         slot
     }
 
@@ -173,24 +214,8 @@ impl HoldTable {
         self.index.shrink_entries(self.hold_count, |slot| get_id(&self.pages, slot));
     }
 
-    /// Appends the number of holds, and then for each page a column of each of their words.
-    ///
-    /// # Panics
-    /// If the holds do not match their checksum.
-    pub fn encode_holds(&self, output: &mut Vec<u8>) {
-        encode_into(&self.hold_count, output);
-        let (mut checksum, mut holds) = (0u64, Vec::with_capacity(PAGE_HOLD_COUNT));
-        for (page_index, page) in self.pages.iter().enumerate() {
-            holds.clear();
-            let rows = 0..self.count_page_holds(page_index);
-            holds.extend(rows.map(|row| page.get_hold(row).to_words()));
-            checksum = holds.iter().map(hash_words).fold(checksum, u64::wrapping_add);
-            encode_hold_columns(&holds, output);
-        }
-        assert!(
-            checksum == self.checksum,
-            "memory is corrupt: open holds do not match their checksum"
-        );
+    pub fn copy_holds(&self) -> HoldCopy {
+        HoldCopy { pages: self.pages.clone(), hold_count: self.hold_count, checksum: self.checksum }
     }
 
     /// Requires at least one hold.
@@ -231,20 +256,24 @@ impl HoldTable {
         *bound = hold.expires_at_micros.min(*bound);
     }
 
-    fn count_page_holds(&self, page_index: usize) -> usize {
-        (self.hold_count - page_index * PAGE_HOLD_COUNT).min(PAGE_HOLD_COUNT)
-    }
-
     /// `sign` is 1 or -1.
+    #[inline(always)]
     fn add_to_totals(&mut self, hold: &OpenHold, sign: i64) {
         let term = hold.compute_hash().wrapping_mul(sign.cast_unsigned());
         self.checksum = self.checksum.wrapping_add(term);
-        let total = self.remainders_by_asset.entry(hold.asset).or_default();
+        let total = match self.remainders_by_asset.get_mut(&hold.asset) {
+            Some(total) => total,
+            None => self.remainders_by_asset.entry(hold.asset).or_default(),
+        };
         *total = total.wrapping_add_signed(i128::from(sign) * i128::from(hold.remainder));
         if *total == 0 {
             self.remainders_by_asset.remove(&hold.asset);
         }
     }
+}
+
+fn count_page_holds(hold_count: usize, page_index: usize) -> usize {
+    (hold_count - page_index * PAGE_HOLD_COUNT).min(PAGE_HOLD_COUNT)
 }
 
 fn locate_slot(slot: Slot) -> (usize, usize) {
@@ -299,7 +328,7 @@ mod tests {
         let mut table = HoldTable::new(HashSeed(1));
         table.put_hold(&create_hold(1, 0));
         table.store_hold(0, &OpenHold { remainder: 5, ..create_hold(1, 0) });
-        table.encode_holds(&mut Vec::new());
+        table.copy_holds().encode_holds(&mut Vec::new());
     }
 
     proptest! {

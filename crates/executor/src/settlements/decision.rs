@@ -33,7 +33,7 @@ impl Results {
 impl SettlementPlan {
     /// Follows each grant round. `dispositions` must have `Deferred` for exactly the payments that
     /// the grants have left undecided. Adds those of the plan's other operations. The plan's links
-    /// must be the first of `demands`, which gets what the commits release of holds.
+    /// must be the last part of `demands`, which gets what the commits release of holds.
     pub fn handle_grants(
         &mut self,
         worklist: Worklist,
@@ -63,7 +63,7 @@ impl SettlementPlan {
         }
         dispositions.append(&mut results.dispositions);
         for (link_index, release) in results.hold_releases {
-            let demand_index = demands.links[link_index as usize].demand_index;
+            let demand_index = demands.get_last_part_link(link_index).demand_index;
             demands.held_changes.add_release(demand_index, release);
         }
     }

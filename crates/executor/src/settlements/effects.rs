@@ -43,16 +43,8 @@ impl SettlementEffects {
         Some(self.parent_states[index].1.clone())
     }
 
-    /// Calls `visit` with the entries of both lists.
-    pub fn visit_parent_states(&self, mut visit: impl FnMut(Position, ParentState)) {
-        self.parent_states.iter().for_each(|(position, state)| visit(*position, state.clone()));
-        for &(position, change_index) in &self.parent_changes {
-            visit(position, self.get_hold_state(change_index));
-        }
-    }
-
     #[inline]
-    fn get_hold_state(&self, change_index: u32) -> ParentState {
+    pub fn get_hold_state(&self, change_index: u32) -> ParentState {
         self.hold_changes[change_index as usize].get_hold().to_state()
     }
 }

@@ -2,16 +2,18 @@
 
 use mergeledger_types::{
     Actors, Body, Hold, ParentState, PaymentId, Refusal, RefusalReason, Scope, Settlement,
-    SettlementAction, ShardCount,
+    SettlementAction,
 };
 
 use super::family::{
     Admission, Family, Reservations, compute_hold_change, get_released_amount, is_release,
 };
 use super::{FindParentState, SettlementEffects};
-use crate::combiner::PlannedDeltas;
-use crate::hash::{HashSeed, find_first_uses};
+use crate::combiner::LinkList;
+use crate::hash::HashSeed;
 use crate::holds::{HoldChange, HoldTable, OpenHold};
+use crate::id_set::IdSet;
+use crate::options::ExecutionOptions;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::worklist::{Disposition, Position, WorkItem, Worklist};
@@ -24,9 +26,6 @@ const MIN_SHARD_EXPIRY_LIMIT: usize = 1 << 11;
 /// Per hold or settlement. A capture with a fee has four, and a hold one.
 const TYPICAL_LINK_COUNT: usize = 3;
 
-/// Their bodies and parents fit in the first-level cache.
-const PREFETCHED_OPERATION_COUNT: usize = 64;
-
 #[derive(Clone, Copy)]
 pub struct PlanInput<'a> {
     pub worklist: Worklist<'a>,
@@ -34,8 +33,7 @@ pub struct PlanInput<'a> {
     pub timestamp_micros: u64,
     pub max_open_hold_count: u32,
     pub actors: &'a Actors,
-    pub shard_count: ShardCount,
-    pub seed: HashSeed,
+    pub options: ExecutionOptions,
     pub find_parent_state: FindParentState<'a>,
 }
 
@@ -96,7 +94,7 @@ impl SettlementPlan {
         input: PlanInput,
         positions: &[Position],
         dispositions: &mut Vec<(Position, Disposition)>,
-    ) -> (Self, PlannedDeltas) {
+    ) -> (Self, LinkList) {
         let PlanInput { worklist, holds, timestamp_micros, .. } = input;
         let free_hold_count =
             (input.max_open_hold_count as usize).saturating_sub(holds.get_hold_count());
@@ -106,33 +104,31 @@ impl SettlementPlan {
         let mut plan = Self { timestamp_micros, free_hold_count, ..Self::default() };
         plan.prepared_changes.reserve(positions.len());
         plan.effects.hold_changes.reserve(positions.len() + positions.len() / 8);
-        let mut deltas = PlannedDeltas::with_capacity(TYPICAL_LINK_COUNT * positions.len());
+        let mut deltas =
+            LinkList::new(TYPICAL_LINK_COUNT * positions.len(), positions.len(), input.options);
         let parents = Vec::from_iter(positions.iter().filter_map(|&position| {
             Some(worklist.get_item(position).get_body().get_settlement()?.parent)
         }));
-        let sole_flags = mark_unique_ids(&parents, input.seed);
+        let sole_flags = mark_unique_ids(&parents, input.options.seed);
         let (mut settlement_count, mut settlements) = (0, Vec::new());
-        for positions in positions.chunks(PREFETCHED_OPERATION_COUNT) {
-            let new_count = worklist.prefetch_bodies(positions.iter().copied());
-            holds.prefetch_holds(parents[settlement_count..][..new_count].iter().copied());
-            for &position in positions {
-                let item = worklist.get_item(position);
-                let result = if let Some(Body::Hold(hold)) = item.get_other_body() {
-                    plan.admit_hold(item, position, hold, &mut deltas)
-                } else {
-                    let (parent, is_sole) =
-                        (parents[settlement_count], sole_flags[settlement_count]);
-                    settlement_count += 1;
-                    let is_preparable =
-                        |it: &OpenHold| is_sole && timestamp_micros < it.expires_at_micros;
-                    let Some(hold) = holds.find_hold(parent).filter(is_preparable) else {
-                        settlements.push((parent, position));
-                        continue;
-                    };
-                    plan.admit_sole_settlement(input, position, hold, &mut deltas)
+        for (index, &position) in positions.iter().enumerate() {
+            worklist.prefetch_later_bodies(index, |it| positions.get(it).copied());
+            let item = worklist.get_item(position);
+            let result = if let Some(Body::Hold(hold)) = item.get_other_body() {
+                plan.admit_hold(item, position, hold, &mut deltas)
+            } else {
+                holds.prefetch_later_holds(settlement_count, |it| parents.get(it).copied());
+                let (parent, is_sole) = (parents[settlement_count], sole_flags[settlement_count]);
+                settlement_count += 1;
+                let is_preparable =
+                    |it: &OpenHold| is_sole && timestamp_micros < it.expires_at_micros;
+                let Some(hold) = holds.find_hold(parent).filter(is_preparable) else {
+                    settlements.push((parent, position));
+                    continue;
                 };
-                dispositions.extend(result.err().map(|reason| (position, create_refusal(reason))));
-            }
+                plan.admit_sole_settlement(input, position, hold, &mut deltas)
+            };
+            dispositions.extend(result.err().map(|reason| (position, create_refusal(reason))));
         }
         plan.has_waiting_payment = free_hold_count > 0 && !plan.waiting_placements.is_empty();
         settlements.sort_unstable();
@@ -146,8 +142,8 @@ impl SettlementPlan {
                 dispositions,
             );
         }
-        let max_expiry_count =
-            (MAX_BLOCK_EXPIRY_COUNT / input.shard_count.to_usize()).max(MIN_SHARD_EXPIRY_LIMIT);
+        let max_expiry_count = (MAX_BLOCK_EXPIRY_COUNT / input.options.shard_count.to_usize())
+            .max(MIN_SHARD_EXPIRY_LIMIT);
         let due_holds = holds.iter_due_holds(timestamp_micros).take(max_expiry_count);
         #[cfg(feature = "planted-bugs")]
         let due_holds = due_holds.filter(|_| {
@@ -166,7 +162,7 @@ impl SettlementPlan {
         item: WorkItem,
         position: Position,
         hold: &Hold,
-        deltas: &mut PlannedDeltas,
+        deltas: &mut LinkList,
     ) -> Result<(), RefusalReason> {
         let open_hold = OpenHold::from_hold(item.row.id, hold, self.timestamp_micros);
         if !hold.expiry.is_valid_at(self.timestamp_micros) || open_hold.validate().is_err() {
@@ -192,7 +188,7 @@ impl SettlementPlan {
         PlanInput { worklist, actors, .. }: PlanInput,
         position: Position,
         hold: OpenHold,
-        deltas: &mut PlannedDeltas,
+        deltas: &mut LinkList,
     ) -> Result<(), RefusalReason> {
         let (settlement, mut state) = (get_settlement(worklist, position), hold.to_state());
         let payment = (position, worklist.get_item(position).age);
@@ -200,7 +196,7 @@ impl SettlementPlan {
             Some(scope) => scope.plan_settlement(&state, settlement, self.timestamp_micros),
             None => state.plan_settlement(settlement, self.timestamp_micros),
         }?;
-        let void_link = deltas.add_settlement(payment, &settlement.action, &state, &legs);
+        let void_link = deltas.add_settlement(payment, &settlement.action, true, &legs);
         state.apply_legs(&settlement.action, &legs);
         let change = compute_hold_change(hold, &state).expect("a commit changes its hold");
         self.effects.hold_changes.push(change);
@@ -214,7 +210,7 @@ impl SettlementPlan {
         PlanInput { worklist, timestamp_micros, find_parent_state, actors, .. }: PlanInput,
         open_hold: Option<OpenHold>,
         positions: impl Iterator<Item = Position>,
-        deltas: &mut PlannedDeltas,
+        deltas: &mut LinkList,
         dispositions: &mut Vec<(Position, Disposition)>,
     ) {
         let mut state = open_hold.map(|hold| compute_hold_state(hold, timestamp_micros));
@@ -251,7 +247,7 @@ impl SettlementPlan {
                         void_link = deltas.add_settlement(
                             (position, age),
                             &settlement.action,
-                            &state,
+                            state.hold.is_some(),
                             &legs,
                         );
                     } else {
@@ -269,11 +265,11 @@ impl SettlementPlan {
 
 /// Returns, for each of `ids`, whether it occurs once.
 fn mark_unique_ids(ids: &[PaymentId], seed: HashSeed) -> Vec<bool> {
-    let first_uses = find_first_uses(ids, |id| [id.0 as u64, (id.0 >> 64) as u64], seed);
-    let mut flags = vec![true; ids.len()];
-    for (index, first_use) in first_uses.into_iter().enumerate().filter(|it| it.0 != it.1 as usize)
-    {
-        (flags[index], flags[first_use as usize]) = (false, false);
+    let (mut set, mut flags) = (IdSet::with_candidates(ids.to_vec(), seed), vec![true; ids.len()]);
+    for index in 0..ids.len() {
+        if let Some(first_index) = set.find_or_insert(index as u32) {
+            (flags[index], flags[first_index as usize]) = (false, false);
+        }
     }
     flags
 }

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub enum DemandRecord {
-    /// The source has a demand for any shard. It tells every shard, so all take the same passes.
-    HasDemands,
+    /// The source may gain from another pass, or has left a grant that another shard may gain from.
+    /// It tells every shard, so all take the same passes.
+    NeedsPass,
     /// What the source's sweeps took of one grant of the previous pass.
     Used {
         demand_index: u32,
@@ -40,4 +41,6 @@ pub struct SweepGrant {
     pub balance: u64,
     /// The sum of this pass's grants to shards of higher priority.
     pub preceding_amount: u64,
+    /// The sum of this pass's grants to all other shards, unless none of them has a demand.
+    pub other_amount: Option<u64>,
 }

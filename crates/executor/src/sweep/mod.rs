@@ -9,8 +9,8 @@
 //! | grant | owner | a grant or a refusal for each demand |
 //!
 //! A sweep takes what both of its grants allow, and demands again until it has reached `max_amount`,
-//! or `keep` or a limit leaves nothing. The passes end with a demand round without demands. A block
-//! without sweeps has no pass. See `journal/sweeps.md`.
+//! or `keep` or a limit leaves nothing. The passes end with a demand round in which no shard needs
+//! another, so the sweeps of one source take one pass if each uses its grant. A block without sweeps has no pass. See `journal/sweeps.md`.
 
 mod message;
 mod owner;
@@ -119,16 +119,17 @@ impl Sweeps {
     /// messages of the next step, or `None` at the end of the block.
     pub fn advance_step(&mut self, input: StepInput) -> Result<Option<Outbox>, DecodeError> {
         let StepInput { options, inbox, table, worklist, dispositions, owner, .. } = input;
+        let finish_sweep = |index, disposition| {
+            dispositions.push((worklist.get_queue_length() + index, disposition))
+        };
         let (pass, inbox) = match self.phase {
             Phase::Payments if self.first_demands.get_byte_count() == 0 => {
-                return self.requester.check_finished().map(|()| None);
+                return self.requester.finish_sweeps(finish_sweep).map(|()| None);
             }
             Phase::Payments => (0, &self.first_demands),
             Phase::Demands { pass } => (pass, inbox),
             Phase::Grants { pass } => {
-                self.requester.handle_grants(inbox, pass, |index, disposition| {
-                    dispositions.push((worklist.get_queue_length() + index, disposition));
-                })?;
+                self.requester.handle_grants(inbox, pass, finish_sweep)?;
                 self.phase = Phase::Demands { pass: pass + 1 };
                 return Ok(Some(self.requester.encode_demands(options.shard_count)));
             }
@@ -139,7 +140,7 @@ impl Sweeps {
                 Err(DecodeError::from_value("requested sweep pass", pass, 0..MAX_SWEEP_PASS_COUNT))
             }
             Some(grants) => Ok(Some(Outbox::from_records(options.shard_count, &grants))),
-            None => self.requester.check_finished().map(|()| None),
+            None => self.requester.finish_sweeps(finish_sweep).map(|()| None),
         }
     }
 }

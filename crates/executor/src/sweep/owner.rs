@@ -26,7 +26,7 @@ pub struct SweepOwner {
 }
 
 impl SweepOwner {
-    /// Records the used amounts in `owner`. Returns the grants, or `None` if no shard has a demand.
+    /// Records the used amounts in `owner`. Returns the grants, or `None` if no shard needs a pass.
     pub fn handle_demands(
         &mut self,
         inbox: &Inbox,
@@ -34,13 +34,13 @@ impl SweepOwner {
         owner: &mut Owner,
         table: &mut AccountTable,
     ) -> Result<Option<Vec<(ShardId, GrantRecord)>>, DecodeError> {
-        let (mut records, mut has_demands) = (Vec::new(), false);
+        let (mut records, mut needs_pass) = (Vec::new(), false);
         let mut demands = BTreeMap::<Target, Vec<(ShardId, SweepDemand)>>::new();
         let mut open_grants = std::mem::take(&mut self.open_grants);
         let order = owner.get_shard_order(ShardSequence::Interleaved);
         inbox.visit_records_in_order(order, |source, record| {
             match record {
-                DemandRecord::HasDemands => has_demands = true,
+                DemandRecord::NeedsPass => needs_pass = true,
                 DemandRecord::Used { demand_index, amount } => {
                     let grant = open_grants.remove(&(source, demand_index));
                     let ((usage_index, side), _) = (grant.filter(|grant| amount <= grant.1))
@@ -54,10 +54,14 @@ impl SweepOwner {
             }
             Ok(())
         })?;
+        if !needs_pass {
+            return Ok(None);
+        }
         for (target @ (_, side), demands) in demands {
             let mut grant = compute_unused_allowance(target, owner, table)?;
             // A first demand is unbounded, so the first in order would get a destination's whole allowance.
             let share = grant.unused_allowance / if pass == 0 { demands.len() as u64 } else { 1 };
+            let (first_record, is_shared) = (records.len(), demands.len() > 1);
             for (source, SweepDemand { demand_index, total, min_keep, .. }) in demands {
                 grant.preceding_amount += grant.amount;
                 let max_amount = match side {
@@ -71,8 +75,12 @@ impl SweepOwner {
                 self.open_grants.insert((source, demand_index), (target, grant.amount));
                 records.push((source, (demand_index, Ok(grant))));
             }
+            let granted_amount = grant.preceding_amount + grant.amount;
+            for grant in records[first_record..].iter_mut().flat_map(|(_, record)| &mut record.1) {
+                grant.other_amount = is_shared.then_some(granted_amount - grant.amount);
+            }
         }
-        Ok(has_demands.then_some(records))
+        Ok(Some(records))
     }
 }
 
@@ -115,5 +123,6 @@ fn compute_unused_allowance(
         unused_allowance: allowance.try_into().map_err(error)?,
         balance: (available - swept_credits).max(0).try_into().map_err(error)?,
         preceding_amount: 0,
+        other_amount: None,
     })
 }

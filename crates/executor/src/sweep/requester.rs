@@ -21,6 +21,9 @@ pub struct SweepRequester {
     /// Those of the last pass, by demand index.
     demands: Vec<SweepDemand>,
     used_amounts: Vec<u64>,
+    /// If this is false on all shards, every source that several shards share has given all its grants,
+    /// and those leave nothing for any unfinished sweep.
+    needs_pass: bool,
 }
 
 struct UnfinishedSweep {
@@ -39,6 +42,7 @@ type Grants = [Result<SweepGrant, RefusalReason>];
 
 impl SweepRequester {
     pub fn add_sweep(&mut self, index: u32, sweep: &Sweep) {
+        self.needs_pass = true;
         let remainder = sweep.max_amount.unwrap_or(MAX_AMOUNT);
         self.unfinished.push(UnfinishedSweep {
             index,
@@ -58,9 +62,18 @@ impl SweepRequester {
         self.unfinished.is_empty()
     }
 
-    pub fn check_finished(&self) -> Result<(), DecodeError> {
-        let error = DecodeError::Malformed("the block ends before the shard's sweeps");
-        self.is_finished().then_some(()).ok_or(error)
+    /// Ends the passes, because no shard needs another. See [`Self::handle_grants`] for `finish_sweep`.
+    pub fn finish_sweeps(
+        &mut self,
+        mut finish_sweep: impl FnMut(u32, Disposition),
+    ) -> Result<(), DecodeError> {
+        if self.needs_pass {
+            return Err(DecodeError::Malformed("the block ends before the shard's sweeps"));
+        }
+        for sweep in self.unfinished.drain(..) {
+            finish_sweep(sweep.index, Disposition::CommittedAmount(sweep.swept_amount));
+        }
+        Ok(())
     }
 
     /// Returns the messages of a demand round.
@@ -76,8 +89,8 @@ impl SweepRequester {
         for &demand in &self.demands {
             builder.push_record(get_owner(&demand), &DemandRecord::Demand(demand));
         }
-        for shard in shard_count.iter_shards().filter(|_| !self.demands.is_empty()) {
-            builder.push_record(shard, &DemandRecord::HasDemands);
+        for shard in shard_count.iter_shards().filter(|_| self.needs_pass) {
+            builder.push_record(shard, &DemandRecord::NeedsPass);
         }
         Outbox::from_messages(builder.build_messages(shard_count))
     }
@@ -126,6 +139,11 @@ impl SweepRequester {
         let is_last_pass = pass + 1 == MAX_SWEEP_PASS_COUNT;
         #[cfg(feature = "planted-bugs")]
         let is_last_pass = is_last_pass || is_planted(PlantedBug::ShortSweepGrantIsFinal);
+        let has_shared_remainder = |(demand, grant): (&SweepDemand, &Result<SweepGrant, _>)| {
+            !demand.is_credit && grant.is_ok_and(|it| it.amount > 0 && it.other_amount.is_some())
+        };
+        self.needs_pass =
+            !is_last_pass && self.demands.iter().zip(&grants).any(has_shared_remainder);
         self.unfinished.retain_mut(|sweep| {
             let disposition = match sweep.select_grants(&mut grants) {
                 Ok([debit, credit]) => {
@@ -133,6 +151,9 @@ impl SweepRequester {
                         (sweep.remainder.min(debit.balance.saturating_sub(sweep.keep)))
                             .min(debit.unused_allowance.min(credit.unused_allowance));
                     if sweep.remainder > 0 && !is_last_pass {
+                        let funds =
+                            debit.balance.saturating_sub(sweep.keep).min(debit.unused_allowance);
+                        self.needs_pass |= funds > debit.other_amount.unwrap_or(0);
                         return true;
                     }
                     Disposition::CommittedAmount(sweep.swept_amount)

@@ -95,9 +95,10 @@ impl<T: Pod> LargeArray<T> {
         self.storage = Storage::Mapped { mapping, start, end: start + byte_count };
     }
 
-    /// Returns the content, and the size of an element.
-    pub fn get_layout(&self) -> (&[u8], usize) {
-        (bytemuck::cast_slice(self), size_of::<T>())
+    /// Accepts any `index`.
+    #[inline(always)]
+    pub fn prefetch_element(&self, index: usize) {
+        self.get(index).into_iter().for_each(prefetch_value);
     }
 
     /// Returns an upper bound on the resident memory.

@@ -26,12 +26,12 @@ impl GroupChecksums {
         size_of_val(&self.groups[..])
     }
 
-    /// `index` must be at most the number of accounts.
-    pub fn add_account(&mut self, index: AccountIndex, account: &Account) {
+    /// `index` must be at most the number of accounts. `term` is that of [`compute_term`].
+    pub fn add_account(&mut self, index: AccountIndex, term: u64) {
         if index as usize == self.groups.len() * GROUP_ACCOUNT_COUNT {
             self.groups.push(0);
         }
-        self.add_term(index, compute_term(index, account));
+        self.add_term(index, term);
     }
 
     pub fn subtract_account(&mut self, index: AccountIndex, account: &Account) {
@@ -57,12 +57,6 @@ impl AccountTable {
         self.checksums.sum
     }
 
-    /// Must accompany each change of a record's balance.
-    #[inline]
-    pub fn update_checksum(&mut self, index: AccountIndex, difference: i64) {
-        self.checksums.add_term(index, weigh_balance(index, difference));
-    }
-
     /// Verifies that `id`, which a lookup has not found, is not the corrupt ID of its candidate in the
     /// hash index.
     pub fn verify_absence(&self, id: AccountId) {
@@ -81,9 +75,15 @@ impl AccountTable {
         for group in first_group..(indices.end as usize).div_ceil(GROUP_ACCOUNT_COUNT) {
             let start = group * GROUP_ACCOUNT_COUNT;
             let end = self.records.len().min(start + GROUP_ACCOUNT_COUNT);
-            let checksum = (start as AccountIndex..end as AccountIndex)
-                .map(|index| compute_term(index, &self.get_account(index)))
-                .fold(0, u64::wrapping_add);
+            let mut checksum = 0u64;
+            for index in start as AccountIndex..end as AccountIndex {
+                let term = self.visit_account(
+                    index,
+                    #[inline(always)]
+                    |it| compute_term(index, it),
+                );
+                checksum = checksum.wrapping_add(term);
+            }
             assert!(
                 checksum == self.checksums.groups[group],
                 "memory is corrupt: the accounts at indices {start}..{end} do not match their checksum"
@@ -93,7 +93,7 @@ impl AccountTable {
 }
 
 #[inline(always)]
-fn compute_term(index: AccountIndex, account: &Account) -> u64 {
+pub fn compute_term(index: AccountIndex, account: &Account) -> u64 {
     hash_settings(account)
         .wrapping_add(weigh_balance(index, account.balance))
         .wrapping_add(weigh_counters(index, &account.into()))
@@ -106,7 +106,7 @@ pub fn weigh_counters(index: AccountIndex, counters: &Counters) -> u64 {
 
 /// The weight is odd, so every change of one balance changes the checksum.
 #[inline]
-fn weigh_balance(index: AccountIndex, balance: i64) -> u64 {
+pub fn weigh_balance(index: AccountIndex, balance: i64) -> u64 {
     (mix_words(index.into(), 0) | 1).wrapping_mul(balance.cast_unsigned())
 }
 
@@ -195,9 +195,14 @@ mod tests {
             [debit_cap_per_block, credit_cap_per_block] in any::<[Option<u64>; 2]>(),
             [debits_frozen, credits_frozen] in any::<[bool; 2]>(),
             periods in prop::option::of((any::<[Option<u64>; 4]>(), any::<[Option<u32>; 2]>(), -86_399..86_400)),
+            is_basic: bool,
         ) -> Limits {
             let ceiling = ceiling.unwrap_or(i64::MAX);
             let periods = periods.map(|(caps, counts, offset)| PeriodLimits::new(caps, offset).with_count_limits(counts)).unwrap_or_default();
+            if is_basic {
+                let periods = PeriodLimits { credit_cap_per_day: None, debit_cap_per_month: None, credit_cap_per_month: None, credit_count_per_day: None, ..periods };
+                return Limits { floor, ceiling, periods, ..Limits::default() };
+            }
             Limits { floor, ceiling, debit_cap_per_block, credit_cap_per_block, debits_frozen, credits_frozen, periods }
         }
     }
@@ -242,6 +247,7 @@ mod tests {
                     }
                 }
                 table.verify_accounts(0..table.get_account_count());
+                prop_assert!((0..table.get_account_count()).all(|index| table.visit_account(index, |it| *it == table.get_account(index))));
             }
         }
     }

@@ -16,11 +16,11 @@ use super::record::{
     HAS_PERIODS,
 };
 use super::wallet_words::{WalletColumns, WalletWords, encode_wallet_columns};
-use super::{AccountIndex, AccountTable};
+use super::{AccountIndex, AccountTable, Record};
 use crate::counter_changes::Counters;
 
 /// Keeps a chunk in the L1 cache for all columns, and confines the width of an outlier to it.
-const CHUNK_ACCOUNT_COUNT: usize = 512;
+pub const CHUNK_ACCOUNT_COUNT: usize = 512;
 
 /// The encoded flags are those of the record, except for these two.
 const HAS_ENCODED_REFERENCE: u32 = HAS_HELD;
@@ -58,52 +58,94 @@ pub fn decode_signed(value: u64) -> i64 {
     value.cast_signed() ^ i64::MIN
 }
 
+/// A copy of at most [`CHUNK_ACCOUNT_COUNT`] consecutive accounts, in the form of their encoding.
+#[derive(Default)]
+pub struct AccountChunk {
+    /// The ID, the balance, the floor, the asset and the flags.
+    rows: Vec<[u64; 5]>,
+    wallets: Vec<WalletWords>,
+    details: Vec<u8>,
+}
+
+impl AccountChunk {
+    #[inline(always)]
+    fn push_account(&mut self, account: &Account) {
+        let Record { id, balance, floor, asset, state } = Record::new(account);
+        let wallet = WalletWords::new(&account.limits.periods, account.into());
+        let flags = state & !HAS_HELD
+            | (u32::from(account.held != 0) * HAS_ENCODED_HELD)
+            | (u32::from(account.reference != 0) * HAS_ENCODED_REFERENCE)
+            | (u32::from(wallet.has_periods()) * HAS_PERIODS);
+        self.rows.push([
+            id,
+            encode_signed(balance),
+            encode_signed(floor),
+            asset.into(),
+            flags.into(),
+        ]);
+        if flags & HAS_WALLET_WORDS != 0 {
+            self.wallets.push(wallet);
+        }
+        if flags & HAS_DETAILS != 0 {
+            encode_into(&Details::new(account), &mut self.details);
+        }
+    }
+
+    pub fn has_periods(&self) -> bool {
+        self.wallets.iter().any(WalletWords::has_periods)
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        for column in 0..5 {
+            encode_column(self.rows.iter().map(|row| row[column]), output);
+        }
+        encode_wallet_columns(&self.wallets, output);
+        output.extend_from_slice(&self.details);
+    }
+}
+
+/// Splits `indices` into those of each chunk.
+pub fn split_chunks(indices: Range<AccountIndex>) -> impl Iterator<Item = Range<AccountIndex>> {
+    let end = indices.end;
+    indices.step_by(CHUNK_ACCOUNT_COUNT).map(move |it| it..end.min(it + CHUNK_ACCOUNT_COUNT as u32))
+}
+
 impl AccountTable {
     pub fn encode_accounts(&self, indices: Range<AccountIndex>, output: &mut Vec<u8>) {
         encode_into(&indices.len(), output);
-        let mut first_index = indices.start as usize;
-        let (mut flags, mut wallets) = (Vec::new(), Vec::new());
-        for chunk in self.records[first_index..indices.end as usize].chunks(CHUNK_ACCOUNT_COUNT) {
-            encode_column(chunk.iter().map(|record| record.id), output);
-            encode_column(chunk.iter().map(|record| encode_signed(record.balance)), output);
-            encode_column(chunk.iter().map(|record| encode_signed(record.floor)), output);
-            encode_column(chunk.iter().map(|record| u64::from(record.asset)), output);
-            let chunk_indices = first_index..first_index + chunk.len();
-            flags.clear();
-            flags.extend(chunk_indices.clone().map(|index| self.encode_flags(index)));
-            encode_column(flags.iter().map(|&flags| flags.into()), output);
-            let select_indices = |mask: u32| {
-                chunk_indices.clone().zip(&flags).filter(move |it| it.1 & mask != 0).map(|it| it.0)
-            };
-            wallets.clear();
-            wallets.extend(select_indices(HAS_WALLET_WORDS).map(|it| self.get_wallet_words(it)));
-            encode_wallet_columns(&wallets, output);
-            for index in select_indices(HAS_DETAILS) {
-                encode_into(&Details::new(&self.get_account(index as AccountIndex)), output);
+        let mut chunk = AccountChunk::default();
+        for indices in split_chunks(indices) {
+            self.copy_chunk(indices, &mut &[][..], &mut chunk);
+            chunk.encode(output);
+        }
+    }
+
+    /// Replaces `chunk` with the verified accounts at `indices`. `replacements` ascend from
+    /// `indices.start`. It takes those within `indices` in place of the table's accounts.
+    pub fn copy_chunk(
+        &self,
+        indices: Range<AccountIndex>,
+        replacements: &mut &[(AccountIndex, Account)],
+        chunk: &mut AccountChunk,
+    ) {
+        chunk.rows.clear();
+        chunk.wallets.clear();
+        chunk.details.clear();
+        for index in indices.clone() {
+            if let [(replaced_index, account), later_replacements @ ..] = *replacements
+                && *replaced_index == index
+            {
+                *replacements = later_replacements;
+                chunk.push_account(account);
+            } else {
+                self.visit_account(
+                    index,
+                    #[inline(always)]
+                    |account| chunk.push_account(account),
+                );
             }
-            self.verify_accounts(
-                chunk_indices.start as AccountIndex..chunk_indices.end as AccountIndex,
-            );
-            first_index += chunk.len();
         }
-    }
-
-    #[inline(always)]
-    fn encode_flags(&self, index: usize) -> u32 {
-        let flags = self.records[index].state & FLAG_MASK;
-        flags & !HAS_HELD
-            | if flags & HAS_HELD != 0 { HAS_ENCODED_HELD } else { 0 }
-            | if self.details.get_reference(index) != 0 { HAS_ENCODED_REFERENCE } else { 0 }
-    }
-
-    #[inline(always)]
-    fn get_wallet_words(&self, index: usize) -> WalletWords {
-        let record = self.records[index];
-        // With two inlined copies, the compiler removes the other limits from the common case.
-        match record.find_daily_debit_account(&self.details, &self.periods, index) {
-            Some(account) => WalletWords::new(&account),
-            None => WalletWords::new(&self.get_account(index as AccountIndex)),
-        }
+        self.verify_accounts(indices);
     }
 
     /// Appends the accounts at the start of `input`. After an error, some may have been appended.

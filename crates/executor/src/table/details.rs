@@ -4,7 +4,7 @@
 use bytemuck::Pod;
 use mergeledger_types::Account;
 
-use super::array::{LargeArray, PageSize, prefetch_value};
+use super::array::{LargeArray, PageSize};
 
 /// Limits and `held` are meaningful only if the record has
 /// their flag, which saves payments a cache miss.
@@ -33,14 +33,16 @@ impl DetailTable {
             + self.references.get_memory_bytes()
     }
 
-    /// See [`LargeArray::get_layout`]. Few accounts have caps per block, and those are hot.
-    pub fn list_limit_arrays(&self) -> [(&[u8], usize); 2] {
-        [self.ceilings.get_layout(), self.held_amounts.get_layout()]
+    /// Accepts any `index`. Few accounts have caps per block, and those are hot.
+    #[inline(always)]
+    pub fn prefetch_limits(&self, index: usize) {
+        self.ceilings.prefetch_element(index);
+        self.held_amounts.prefetch_element(index);
     }
 
     /// Accepts any `index`.
     pub fn prefetch_reference(&self, index: usize) {
-        self.references.get(index).into_iter().for_each(prefetch_value);
+        self.references.prefetch_element(index);
     }
 
     #[inline(always)]
@@ -71,7 +73,8 @@ impl DetailTable {
 
     #[inline(always)]
     pub fn store_held(&mut self, index: usize, held: u64) {
-        if held != 0 {
+        // The second condition is unpredictable, and the first is usually true.
+        if index < self.held_amounts.len() || held != 0 {
             *get_or_append(&mut self.held_amounts, index) = held;
         }
     }

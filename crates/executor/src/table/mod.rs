@@ -5,12 +5,12 @@
 //! it, and growth only rebuilds the hash index.
 
 mod array;
+mod basic_account;
 mod checksums;
 mod codec;
 mod details;
 mod index;
 mod periods;
-mod prefetcher;
 mod record;
 mod wallet_words;
 
@@ -18,22 +18,24 @@ use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
 use self::array::{LargeArray, PageSize};
 pub use self::array::{prefetch_lines, prefetch_value};
-use self::checksums::{GroupChecksums, weigh_counters};
-pub use self::codec::{decode_signed, encode_signed};
+pub use self::basic_account::{BasicAccount, BasicCounters};
+use self::checksums::{GroupChecksums, compute_term, weigh_balance, weigh_counters};
+pub use self::codec::{
+    AccountChunk, CHUNK_ACCOUNT_COUNT, decode_signed, encode_signed, split_chunks,
+};
 use self::details::DetailTable;
 use self::index::HashIndex;
 use self::periods::PeriodTable;
-use self::prefetcher::DetailPrefetcher;
 use self::record::{HAS_HELD, HAS_PERIODS};
 pub use self::record::{MAX_USAGE_COUNT, Record};
-use crate::counter_changes::{CounterChange, Counters};
-use crate::hash::HashSeed;
+use crate::counter_changes::CounterChange;
+use crate::hash::{HashSeed, mix_words};
 
 /// An account's position in its shard's creation order.
 pub type AccountIndex = u32;
 
 /// How many elements ahead a loop prefetches, to overlap its cache misses.
-const PREFETCH_DISTANCE: usize = 64;
+pub const PREFETCH_DISTANCE: usize = 96;
 
 /// This many accounts stay in the second-level cache between two loops over them.
 pub const CACHED_ACCOUNT_COUNT: usize = 512;
@@ -46,39 +48,9 @@ pub struct AccountTable {
     checksums: GroupChecksums,
 }
 
-/// An account that a visitor of the [`AccountTable`] receives.
-pub struct FoundAccount<'a> {
-    pub index: AccountIndex,
-    pub record: &'a mut Record,
-    details: &'a DetailTable,
-    periods: &'a PeriodTable,
-}
-
-impl FoundAccount<'_> {
-    /// Returns the account without its reference, if it has a cap on a day's debits, and otherwise
-    /// at most a floor, a ceiling and a count of those debits.
-    #[inline(always)]
-    pub fn find_daily_debit_account(&self) -> Option<Account> {
-        self.record.find_daily_debit_account(self.details, self.periods, self.index as usize)
-    }
-
-    #[inline(always)]
-    pub fn get_held(&self) -> u64 {
-        self.record.get_held(self.details, self.index as usize)
-    }
-
-    #[inline(always)]
-    pub fn to_account(&self) -> Account {
-        self.record.to_account(self.details, self.periods, self.index as usize)
-    }
-}
-
 /// Finds a list of accounts. The cache misses overlap if the positions ascend.
 pub struct Lookup<'a> {
     records: &'a mut [Record],
-    details: &'a DetailTable,
-    periods: &'a PeriodTable,
-    prefetcher: DetailPrefetcher<'a>,
     index: &'a HashIndex,
     guesses: Vec<AccountIndex>,
 }
@@ -86,17 +58,13 @@ pub struct Lookup<'a> {
 impl Lookup<'_> {
     /// `id` is the one at `position` of the list.
     #[inline(always)]
-    pub fn find_account(&mut self, position: usize, id: AccountId) -> Option<FoundAccount<'_>> {
-        if let Some(&guess) = self.guesses.get(position + PREFETCH_DISTANCE) {
-            self.prefetcher.prefetch_account(guess);
-        }
+    pub fn find_record(
+        &mut self,
+        position: usize,
+        id: AccountId,
+    ) -> Option<(AccountIndex, &mut Record)> {
         let index = resolve_guess(self.records, self.index, id, &self.guesses, position)?;
-        Some(FoundAccount {
-            index,
-            record: &mut self.records[index as usize],
-            details: self.details,
-            periods: self.periods,
-        })
+        Some((index, &mut self.records[index as usize]))
     }
 }
 
@@ -145,12 +113,42 @@ impl AccountTable {
 
     #[inline]
     pub fn prefetch_accounts(&self, indices: impl Iterator<Item = AccountIndex>) {
-        let prefetcher = DetailPrefetcher::new(&self.details, &self.periods);
-        for index in indices {
-            prefetch_value(&self.records[index as usize]);
-            prefetcher.prefetch_account(index);
-            self.checksums.prefetch_checksum(index);
-        }
+        indices.for_each(|index| self.prefetch_account(index));
+    }
+
+    /// Loads all that a change of the account reads or writes.
+    #[inline(always)]
+    pub fn prefetch_account(&self, index: AccountIndex) {
+        self.prefetch_limits(index);
+        self.checksums.prefetch_checksum(index);
+    }
+
+    /// Loads the balance, the limits and the counters of the account.
+    #[inline(always)]
+    pub fn prefetch_limits(&self, index: AccountIndex) {
+        prefetch_value(&self.records[index as usize]);
+        self.details.prefetch_limits(index as usize);
+        self.periods.prefetch_limits(index as usize);
+    }
+
+    #[inline(always)]
+    pub fn get_record(&self, index: AccountIndex) -> &Record {
+        &self.records[index as usize]
+    }
+
+    /// The caller may change only the usage index.
+    #[inline(always)]
+    pub fn get_record_mut(&mut self, index: AccountIndex) -> &mut Record {
+        &mut self.records[index as usize]
+    }
+
+    /// Returns the term of the new balance in the checksum of a block's effects.
+    #[inline(always)]
+    pub fn add_balance(&mut self, index: AccountIndex, difference: i64) -> u64 {
+        self.checksums.add_term(index, weigh_balance(index, difference));
+        let record = &mut self.records[index as usize];
+        record.balance = record.balance.wrapping_add(difference);
+        mix_words(record.id, record.balance.cast_unsigned())
     }
 
     #[inline]
@@ -177,38 +175,28 @@ impl AccountTable {
     #[inline(always)]
     pub fn start_lookup(&mut self, ids: impl Iterator<Item = AccountId>) -> Lookup<'_> {
         let guesses = self.index.guess_indices(ids);
-        let (records, details) = (&mut *self.records, &self.details);
-        let (periods, prefetcher) = (&self.periods, DetailPrefetcher::new(details, &self.periods));
         for &guess in guesses.iter().take(PREFETCH_DISTANCE) {
-            records.get(guess as usize).into_iter().for_each(prefetch_value);
-            prefetcher.prefetch_account(guess);
+            self.records.prefetch_element(guess as usize);
         }
-        Lookup { records, details, periods, prefetcher, index: &self.index, guesses }
+        Lookup { records: &mut self.records, index: &self.index, guesses }
     }
 
-    /// Calls `visit` with each item and the record that it names, with overlapping cache misses.
-    #[inline]
-    pub fn visit_records<T>(
+    /// Calls `visit` with the table and each item, after prefetching the account that the item names.
+    #[inline(always)]
+    pub fn visit_accounts<T>(
         &mut self,
         items: &[T],
         get_index: impl Fn(&T) -> AccountIndex,
-        mut visit: impl FnMut(&T, FoundAccount),
+        mut visit: impl FnMut(&mut Self, &T),
     ) {
-        let (records, details, periods) = (&mut *self.records, &self.details, &self.periods);
-        let (prefetcher, checksums) = (DetailPrefetcher::new(details, periods), &self.checksums);
-        let prefetch_item = |item, records: &[Record]| {
-            prefetch_value(&records[get_index(item) as usize]);
-            prefetcher.prefetch_account(get_index(item));
-            checksums.prefetch_checksum(get_index(item));
-        };
-        items.iter().take(PREFETCH_DISTANCE).for_each(|item| prefetch_item(item, records));
+        // An account takes several cache lines.
+        let distance = PREFETCH_DISTANCE / 2;
+        self.prefetch_accounts(items.iter().take(distance).map(&get_index));
         for (position, item) in items.iter().enumerate() {
-            if let Some(later_item) = items.get(position + PREFETCH_DISTANCE) {
-                prefetch_item(later_item, records);
+            if let Some(later_item) = items.get(position + distance) {
+                self.prefetch_account(get_index(later_item));
             }
-            let index = get_index(item);
-            let record = &mut records[index as usize];
-            visit(item, FoundAccount { index, record, details, periods });
+            visit(self, item);
         }
     }
 
@@ -241,32 +229,27 @@ impl AccountTable {
         account.limits
     }
 
-    /// Returns a checksum of the new counters, which does not depend on the order of `changes`. It
-    /// does not prefetch.
+    /// Returns a checksum of the new counters, which does not depend on the order of `changes`.
     pub fn apply_counter_changes(&mut self, changes: &[CounterChange]) -> u64 {
         let mut checksum = 0u64;
-        for change in changes {
-            let (record, index) =
-                (self.records[change.account_index as usize], change.account_index);
-            // With two inlined copies, the compiler removes the other counters from the common case.
-            let term = if let Some(change) = change.find_daily_debit_change()
-                && let Some(account) =
-                    record.find_daily_debit_account(&self.details, &self.periods, index as usize)
-            {
-                self.apply_counter_change(&change, Counters::from(&account))
-            } else {
-                let old = record.get_counters(&self.details, &self.periods, index as usize);
-                self.apply_counter_change(change, old)
-            };
-            checksum = checksum.wrapping_add(term);
-        }
+        self.visit_accounts(
+            changes,
+            |change| change.account_index,
+            |table, change| checksum = checksum.wrapping_add(table.apply_counter_change(change)),
+        );
         checksum
     }
 
-    /// Returns the term of the new counters in the checksum.
-    #[inline(always)]
-    fn apply_counter_change(&mut self, change: &CounterChange, old: Counters) -> u64 {
+    /// Returns the term of the new counters in the checksum of a block's effects.
+    pub fn apply_counter_change(&mut self, change: &CounterChange) -> u64 {
         let (account_index, index) = (change.account_index, change.account_index as usize);
+        if let Some(BasicAccount { limits, counters, .. }) = self.find_basic_account(account_index)
+            && let Some(new) = change.apply_to_basic_counters(counters)
+            && limits.has_limit()
+        {
+            return self.replace_basic_counters(account_index, counters, new);
+        }
+        let old = self.records[index].get_counters(&self.details, &self.periods, index);
         let (record, new) = (&mut self.records[index], change.apply_to_counters(&old));
         if new.held != old.held {
             self.details.store_held(index, new.held);
@@ -288,7 +271,12 @@ impl AccountTable {
         self.details.store_account(index, account);
         self.store_periods(index, &account.limits.periods, &account.period_usage);
         let index = index as AccountIndex;
-        self.checksums.add_account(index, &self.get_account(index));
+        let term = self.visit_account(
+            index,
+            #[inline(always)]
+            |it| compute_term(index, it),
+        );
+        self.checksums.add_account(index, term);
     }
 
     #[inline]

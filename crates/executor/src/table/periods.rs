@@ -5,10 +5,13 @@
 //! its own, and the count of credits and each start override 8. Every array is parallel to the
 //! records, up to the last account that uses it.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 use mergeledger_types::{PERIOD_CAP_COUNT, PeriodLimits, PeriodUsage};
 
 use super::array::{LargeArray, PageSize};
+use super::basic_account::{BasicCounters, DailyDebitLimits};
 use super::details::get_or_append;
 
 /// Shifted left by the index of a cap.
@@ -51,11 +54,20 @@ struct PeriodRecord {
     debit_count: CountCounter,
 }
 
+static EMPTY_RECORD: PeriodRecord = PeriodRecord {
+    first_counter: Counter { cap: 0, used_amount: 0 },
+    day: 0,
+    state: 0,
+    debit_count: CountCounter { limit: 0, count: 0 },
+};
+
 pub struct PeriodTable {
     records: LargeArray<PeriodRecord>,
     later_counters: [LargeArray<Counter>; PERIOD_CAP_COUNT - 1],
     credit_counts: LargeArray<CountCounter>,
     start_overrides: [LargeArray<u64>; 2],
+    /// Whether any account has had a limit outside `records`.
+    has_later_limits: bool,
 }
 
 impl PeriodTable {
@@ -65,6 +77,7 @@ impl PeriodTable {
             later_counters: std::array::from_fn(|_| LargeArray::new(PageSize::Huge)),
             credit_counts: LargeArray::new(PageSize::Huge),
             start_overrides: std::array::from_fn(|_| LargeArray::new(PageSize::Base)),
+            has_later_limits: false,
         }
     }
 
@@ -81,10 +94,14 @@ impl PeriodTable {
         self.records.is_empty()
     }
 
-    /// See [`LargeArray::get_layout`].
-    pub fn list_limit_arrays(&self) -> [(&[u8], usize); 5] {
-        let [first, second, third] = self.later_counters.each_ref().map(LargeArray::get_layout);
-        [self.records.get_layout(), first, second, third, self.credit_counts.get_layout()]
+    /// Accepts any `index`.
+    #[inline(always)]
+    pub fn prefetch_limits(&self, index: usize) {
+        self.records.prefetch_element(index);
+        if self.has_later_limits {
+            self.later_counters.iter().for_each(|counters| counters.prefetch_element(index));
+            self.credit_counts.prefetch_element(index);
+        }
     }
 
     /// Returns whether the account's limits or usage differ from the defaults.
@@ -125,20 +142,49 @@ impl PeriodTable {
         }
     }
 
-    /// Returns the limits and the usage, if the account has the first cap, and only fields of its record.
+    /// Returns `None` if the account has a field outside its record. `held` completes the counters.
     #[inline(always)]
-    pub fn find_daily_debit_limits(&self, index: usize) -> Option<(PeriodLimits, PeriodUsage)> {
-        const REQUIRED_FLAG_MASK: i32 = FLAG_MASK - HAS_USED_AMOUNT - HAS_COUNT_LIMIT - HAS_COUNT;
+    pub fn find_daily_debits(
+        &self,
+        index: usize,
+        has_account: bool,
+        held: u64,
+    ) -> Option<(DailyDebitLimits, BasicCounters)> {
+        const RECORD_FLAG_MASK: i32 = HAS_CAP | HAS_USED_AMOUNT | HAS_COUNT_LIMIT | HAS_COUNT;
         let PeriodRecord { first_counter: Counter { cap, used_amount }, day, state, debit_count } =
-            *self.records.get(index)?;
-        let used_amount = if state & HAS_USED_AMOUNT == 0 { 0 } else { used_amount };
-        let count_limit = (state & HAS_COUNT_LIMIT != 0).then_some(debit_count.limit);
-        let count = if state & HAS_COUNT == 0 { 0 } else { debit_count.count };
-        (state & REQUIRED_FLAG_MASK == HAS_CAP).then_some((
-            PeriodLimits::new([Some(cap), None, None, None], state >> FLAG_BIT_COUNT)
-                .with_count_limits([count_limit, None]),
-            PeriodUsage::new(day, [used_amount, 0, 0, 0]).with_counts([count, 0]),
-        ))
+            *select_unpredictable(
+                has_account,
+                self.records.get(index).unwrap_or(&EMPTY_RECORD),
+                &EMPTY_RECORD,
+            );
+        let limits = DailyDebitLimits {
+            has_cap: state & HAS_CAP != 0,
+            has_count_limit: state & HAS_COUNT_LIMIT != 0,
+            cap,
+            count_limit: debit_count.limit,
+            utc_offset_seconds: state >> FLAG_BIT_COUNT,
+        };
+        let counters = BasicCounters {
+            held,
+            day,
+            debited_amount: select_unpredictable(state & HAS_USED_AMOUNT != 0, used_amount, 0),
+            debit_count: select_unpredictable(state & HAS_COUNT != 0, debit_count.count, 0),
+        };
+        (state & FLAG_MASK & !RECORD_FLAG_MASK == 0).then_some((limits, counters))
+    }
+
+    /// An account without a record has no usage, so it must get none.
+    #[inline(always)]
+    pub fn set_daily_debits(&mut self, index: usize, counters: BasicCounters) {
+        let BasicCounters { day, debited_amount, debit_count, .. } = counters;
+        if let Some(record) = self.records.get_mut(index) {
+            record.state = record.state & !(HAS_USED_AMOUNT | HAS_COUNT)
+                | (i32::from(debited_amount != 0) * HAS_USED_AMOUNT)
+                | (i32::from(debit_count != 0) * HAS_COUNT);
+            record.day = day;
+            record.first_counter.used_amount = debited_amount;
+            record.debit_count.count = debit_count;
+        }
     }
 
     pub fn set_limits(&mut self, index: usize, limits: &PeriodLimits) {
@@ -157,6 +203,7 @@ impl PeriodTable {
                 get_count_mut(record, &mut self.credit_counts, index, side).limit = limit;
             }
         }
+        self.has_later_limits |= record.state & LIMIT_FLAG_MASK & !(HAS_CAP | HAS_COUNT_LIMIT) != 0;
     }
 
     #[inline(always)]

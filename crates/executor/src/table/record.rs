@@ -59,13 +59,8 @@ impl Record {
     }
 
     #[inline]
-    pub fn are_debits_frozen(&self) -> bool {
-        self.has_any_flag(DEBITS_FROZEN)
-    }
-
-    #[inline]
     pub fn set_flag(&mut self, flag: u32, is_set: bool) {
-        self.state = self.state & !flag | if is_set { flag } else { 0 };
+        self.state = self.state & !flag | (u32::from(is_set) * flag);
     }
 
     /// Returns false if nothing is held, and the floor is the only limit that differs from the default.
@@ -121,7 +116,7 @@ impl Record {
     }
 
     #[inline(always)]
-    pub fn get_held(&self, details: &DetailTable, index: usize) -> u64 {
+    fn get_held(&self, details: &DetailTable, index: usize) -> u64 {
         if self.has_any_flag(HAS_HELD) { details.held_amounts[index] } else { 0 }
     }
 
@@ -140,26 +135,6 @@ impl Record {
                 PeriodUsage::default()
             },
         }
-    }
-
-    /// See [`super::FoundAccount::find_daily_debit_account`].
-    #[inline(always)]
-    pub fn find_daily_debit_account(
-        mut self,
-        details: &DetailTable,
-        periods: &PeriodTable,
-        index: usize,
-    ) -> Option<Account> {
-        const OPTIONAL_FLAGS: u32 = HAS_CEILING | HAS_HELD;
-        if self.state & FLAG_MASK & !OPTIONAL_FLAGS != HAS_PERIODS {
-            return None;
-        }
-        let (period_limits, period_usage) = periods.find_daily_debit_limits(index)?;
-        // The other flags become constants for the compiler.
-        self.state &= OPTIONAL_FLAGS;
-        let account = self.to_account(details, periods, index);
-        let limits = Limits { periods: period_limits, ..account.limits };
-        Some(Account { limits, period_usage, reference: 0, ..account })
     }
 
     #[inline(always)]

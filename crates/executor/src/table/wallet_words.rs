@@ -3,7 +3,7 @@
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::column::{Column, encode_column};
-use mergeledger_types::{Account, PeriodLimits};
+use mergeledger_types::PeriodLimits;
 
 use super::{decode_signed, encode_signed};
 use crate::counter_changes::{COUNTER_COUNT, Counters};
@@ -16,8 +16,8 @@ pub struct WalletWords([u64; WORD_COUNT]);
 
 impl WalletWords {
     #[inline(always)]
-    pub fn new(account: &Account) -> Self {
-        let (periods, mut words) = (&account.limits.periods, [0; WORD_COUNT]);
+    pub fn new(periods: &PeriodLimits, counters: Counters) -> Self {
+        let mut words = [0; WORD_COUNT];
         let ([first, second, third, fourth], [debits, credits]) =
             (periods.get_caps(), periods.get_count_limits());
         let limits = [first, second, third, fourth, debits.map(u64::from), credits.map(u64::from)];
@@ -26,8 +26,16 @@ impl WalletWords {
             words[2 + index] = limit.unwrap_or(0);
         }
         words[1] = encode_signed(periods.utc_offset_seconds.into());
-        words[LIMIT_WORD_COUNT..].copy_from_slice(&Counters::from(account).to_words());
+        words[LIMIT_WORD_COUNT..].copy_from_slice(&counters.to_words());
         Self(words)
+    }
+
+    /// Returns whether a word other than that of `held` differs from its default.
+    #[inline(always)]
+    pub fn has_periods(&self) -> bool {
+        let [flags, offset, ..] = self.0;
+        let usage_words = self.0[LIMIT_WORD_COUNT + 1..].iter();
+        usage_words.fold(flags | (offset ^ encode_signed(0)), |bits, word| bits | word) != 0
     }
 }
 

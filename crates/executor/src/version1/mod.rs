@@ -11,8 +11,8 @@ use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 
 use self::message::{ReleaseRecord, ResidualRecord};
 pub use self::requester::Pass;
-use crate::delta::Allowance;
-use crate::demand::{DemandAmounts, ReceivedDemand};
+use crate::delta::{Allowance, Limit};
+use crate::demand::ReceivedDemand;
 use crate::message::{GrantRecord, Outbox};
 use crate::owner::{Owner, Target};
 use crate::priority::ShardSequence;
@@ -48,25 +48,36 @@ pub fn advance_step(pass: &mut Pass, input: StepInput) -> Result<Option<Outbox>,
 /// Each demand takes from what those of higher priority left.
 fn handle_demands(input: StepInput) -> Result<Outbox, DecodeError> {
     let StepInput { step, options, inbox, table, owner, .. } = input;
-    let received = owner.decode_demands(inbox, ShardSequence::Consecutive, false)?;
+    let received = owner.decode_demands(inbox, ShardSequence::Consecutive)?;
     // New limits could leave an allowance below what an earlier pass granted.
     if step > 0 && !received.suffixes.is_empty() {
         return Err(DecodeError::Malformed("account operation after the first pass"));
     }
+    if received.has_other_kinds {
+        return Err(DecodeError::Malformed("rules version 1 has only demands of payments"));
+    }
     let mut records = owner.apply_account_operations(table, &received)?;
+    owner.assign_targets(table, &received);
+    let mut demands = Vec::from_iter(owner.get_targets().iter().copied().zip(&received.demands));
+    demands.sort_by_key(|demand| demand.1.rank.0);
     let mut short_targets = Vec::new();
-    owner.reserve_demands(table, &received, |demand, target, remaining| {
-        let ReceivedDemand { source, entry_index, .. } = *demand;
-        let DemandAmounts { total, smallest } = demand.amounts;
+    for (target, demand @ &ReceivedDemand { source, entry_index, .. }) in demands {
+        let remaining = get_unused_allowance(owner, table, target).get_amount();
+        let smallest = received.get_limit_demand(demand, Limit::Cap).smallest.min(u64::MAX.into());
+        let mut grant = demand.amounts.total;
         // A saturated total always counts as short-granted.
-        if total <= remaining && total < u64::MAX {
-            return total.into();
+        if grant > remaining || grant == u64::MAX {
+            grant = if smallest <= remaining.into() { remaining } else { 0 };
+            records.push((source, GrantRecord::Demand { entry_index, grant }));
+            short_targets.push(target);
         }
-        let grant = if smallest <= remaining { remaining } else { 0 };
-        records.push((source, GrantRecord::Demand { entry_index, grant }));
-        short_targets.push(target);
-        grant.into()
-    });
+        if grant > 0 {
+            owner.add_used_amount(target.get_usage_index(), target.get_side(), grant);
+        }
+    }
+    if step == 0 {
+        owner.record_hottest_accounts(table);
+    }
     short_targets.into_iter().for_each(|target| owner.count_exceptions(target, 1));
     Ok(Outbox::from_records(options.shard_count, &records))
 }

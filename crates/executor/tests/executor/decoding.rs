@@ -186,6 +186,6 @@ fn formats_are_stable() {
     let checkpoints: Vec<_> = row.ledgers.iter().map(ShardLedger::encode_checkpoint).collect();
     let hashes =
         [messages.concat(), effects.concat(), checkpoints.concat()].map(|bytes| xxh3_64(&bytes));
-    assert_eq!(hashes, [12583692867273243931, 10415304178704888056, 4536302927073452220]);
-    assert_eq!(report.outboxes[0][0].compute_digest(), 320170429001993896270110045082193064223);
+    assert_eq!(hashes, [16130628858792936097, 10415304178704888056, 4536302927073452220]);
+    assert_eq!(report.outboxes[0][0].compute_digest(), 127733430821996081701839548794611661453);
 }

@@ -1,4 +1,4 @@
-//! Replicas of different releases exchange rounds and compare digests, so both have fixed bytes.
+//! Replicas compare the digests of rounds and of effects, and stored effects outlive a release.
 
 use mergeledger_fixtures::check_samples;
 use mergeledger_protocol::rules::RulesVersion;
@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::generators::generate_released_scenario;
 use crate::operations::*;
-use crate::row::{BlockReport, Row, collect_messages};
+use crate::row::{BlockReport, Row};
 
 #[test]
 fn messages_and_effects_match_fixtures() {
@@ -43,25 +43,21 @@ fn settlement_round_effects_and_open_holds_match_fixtures() {
     check_samples("block-holds", samples);
 }
 
-/// The hashes are those of release 0.2.0.
+/// The hashes are those of the effects of release 0.2.0.
 #[test]
-fn random_blocks_of_released_rules_have_the_released_messages_and_effects() {
+fn random_blocks_of_released_rules_have_the_released_effects() {
     let actual = [RulesVersion::FIRST, RulesVersion::NETTING].map(|version| {
         let mut hash = 0;
         for scenario in (0..100).map(generate_released_scenario) {
             let mut row = scenario.create_row().use_rules_version(version);
             for report in scenario.blocks.iter().map(|operations| row.execute_block(operations)) {
-                for (shard, finished) in report.finished.iter().enumerate() {
-                    let messages =
-                        report.outboxes.iter().flat_map(|step| collect_messages(step, shard));
-                    let parts = messages.chain([finished.effects.clone()]);
-                    hash = parts.fold(hash, |hash, bytes| xxh3_64_with_seed(&bytes, hash));
-                }
+                let effects = report.finished.iter().map(|finished| &finished.effects);
+                hash = effects.fold(hash, |hash, bytes| xxh3_64_with_seed(bytes, hash));
             }
         }
         hash
     });
-    assert_eq!(actual, [6946622687116062162, 15916249283859923225]);
+    assert_eq!(actual, [2873461192542255994, 15765299479302400091]);
 }
 
 fn create_samples(version: RulesVersion) -> Vec<(String, Vec<u8>)> {

@@ -71,6 +71,38 @@ fn race_of_holds_and_their_voids_is_exact_without_fan_in() {
     }
 }
 
+/// Each block places holds, pays, captures and voids, and the daily amount runs out within it.
+#[test]
+fn owner_load_of_an_account_with_holds_and_daily_limits_depends_only_on_the_shards() {
+    for (shard_count, hold_count) in [(4, 500), (4, 50_000), (16, 500), (16, 50_000)] {
+        let mut row = Row::with_balances(shard_count, &[10 * hold_count, 0]);
+        row.commit_bodies([build_update(0, |patch| {
+            patch.periods.debit_cap_per_day = Some(Some(5 * hold_count / 2));
+            patch.periods.debit_count_per_day = Some(Some(u32::MAX));
+        })]);
+        let assign_ids = |row: &mut Row, body: Body| {
+            Vec::from_iter((0..hold_count).map(|_| row.assign_id(body.clone(), u16::MAX)))
+        };
+        let holds = assign_ids(&mut row, build_hold(1, 60));
+        row.execute_block(&holds);
+        let actions =
+            [SettlementAction::Void, SettlementAction::create_capture(AccountId(1), None)];
+        let settlements = (holds.iter().zip(actions.iter().cycle()))
+            .map(|(hold, action)| Settlement::new(hold.id, HOLD, action.clone()).into_operation());
+        let mut operations = Vec::from_iter(settlements);
+        operations.extend(assign_ids(&mut row, build_hold(1, 60)));
+        operations.extend(assign_ids(&mut row, build_payment(0, 1, 1)));
+        let report = row.execute_block(&operations);
+        let refusal = build_refusal(PeriodCapExceeded, Some(0));
+        let refused_count = report.results.iter().filter(|&&result| result == refusal).count();
+        assert_eq!(refused_count as u64, hold_count / 2);
+        let entry_counts = report.finished.iter().map(|it| it.statistics.max_account_entry_count);
+        let entry_count = entry_counts.max().unwrap();
+        println!("{shard_count} shards, {} operations: {entry_count} entries", operations.len());
+        assert!(entry_count <= 12 * u64::from(shard_count), "{entry_count} entries");
+    }
+}
+
 #[test]
 fn race_of_captures_commits_the_remainder_in_one_block() {
     let mut row = create_row(build_hold(600, 60));

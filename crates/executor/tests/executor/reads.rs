@@ -56,6 +56,42 @@ fn scan_returns_each_account_once_while_the_table_changes_and_grows() {
 }
 
 #[test]
+fn checkpoint_in_pages_ignores_more_blocks_between_them_than_are_readable() {
+    const ACCOUNT_COUNT: u64 = 7001;
+    let mut row = Row::with_balances(1, &[100; ACCOUNT_COUNT as usize]);
+    let set_cap =
+        |account, cap| build_update(account, |it| it.periods.debit_cap_per_day = Some(cap));
+    let build_hold =
+        |account| Body::Hold(Hold::new(AccountId(account), 1, ASSET, Expiry::AfterSeconds(1)));
+    row.commit_bodies((0..ACCOUNT_COUNT).step_by(2).map(|account| set_cap(account, Some(50))));
+    row.commit_bodies((0..ACCOUNT_COUNT).step_by(5).map(build_hold));
+    let (block, expected) = (row.get_block(), row.ledgers[0].encode_checkpoint());
+    let (mut encoder, mut page_count) = (row.ledgers[0].start_checkpoint(vec![7]), 0);
+    loop {
+        for offset in 0..=READABLE_BLOCK_COUNT {
+            let list_accounts = |step| (offset + page_count..ACCOUNT_COUNT - 1).step_by(step);
+            let payments = list_accounts(31).map(|account| build_payment(account, account + 1, 1));
+            let updates =
+                list_accounts(47).map(|account| set_cap(account, (account % 3 == 0).then_some(60)));
+            let account_count = row.ledgers[0].get_account_count();
+            let creations = build_creations(account_count..account_count + 3, Limits::default());
+            row.commit_bodies(
+                payments.chain(updates).chain(list_accounts(53).map(build_hold)).chain(creations),
+            );
+        }
+        if !row.ledgers[0].copy_checkpoint_page(&mut encoder) {
+            break;
+        }
+        encoder.encode_page();
+        page_count += 1;
+    }
+    assert!(page_count > 2, "the checkpoint has only {page_count} pages");
+    assert!(encoder.finish_checkpoint() == [&[7], &expected[..]].concat());
+    row.commit_bodies([]);
+    assert!(!row.ledgers[0].is_block_readable(block), "a finished checkpoint keeps its pin");
+}
+
+#[test]
 fn summary_in_steps_ignores_the_blocks_between_them() {
     let mut row = Row::with_balances(1, &[10; 100]);
     let (block, mut partial) = (row.get_block(), PartialSummary::default());

@@ -85,13 +85,13 @@ fn sweep_moves_what_its_bounds_and_the_payments_of_its_block_leave() {
 }
 
 #[test]
-fn concurrent_sweeps_move_the_whole_balance_once_in_two_passes() {
+fn concurrent_sweeps_move_the_whole_balance_once_in_one_pass() {
     for (max_amount, expected) in [(None, vec![90]), (Some(40), vec![40, 40, 10])] {
         let mut row = Row::with_balances(16, &[100, 0]);
         let report = row.execute_bodies(vec![build_sweep(0, 1, 10, max_amount); 5000]);
         let amounts = list_amounts(&report);
         assert_eq!((amounts.len(), &amounts[..expected.len()]), (5000, &expected[..]));
-        assert_eq!((row.get_balances(), count_sweep_passes(&report)), (vec![10, 90], 2));
+        assert_eq!((row.get_balances(), count_sweep_passes(&report)), (vec![10, 90], 1));
         let entry_counts = report.finished.iter().map(|it| it.statistics.max_account_entry_count);
         assert!(entry_counts.max() <= Some(2 * 16), "an owner's work grows with the sweeps");
     }

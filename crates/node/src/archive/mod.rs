@@ -434,5 +434,5 @@ fn create_task(
     shard: ShardId,
     work: impl FnOnce() -> ArchiveEvent + Send + 'static,
 ) -> ArchiveWork {
-    ShardWork { shard, work: Box::new(work) }
+    ShardWork { shard, work: Box::new(work), nonblocking_bytes: None }
 }

@@ -21,7 +21,7 @@ use crate::{NodeError, NodeLimits};
 pub struct StoppedNode {
     pub ledger: StoredLedger,
     /// `None` if the identity file is corrupt.
-    id: Option<NodeId>,
+    pub id: Option<NodeId>,
     store: Store,
     log_reader: LogReader,
     shard_logs: BTreeMap<ShardId, ShardLog>,

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mergeledger_protocol::peer::{ExchangeBundle, PeerMessage, RoundId, Subscription};
+use mergeledger_protocol::routes::CONFIRMING_ROW_COUNT;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::inboxes::Inboxes;
@@ -206,7 +207,13 @@ impl Bypass {
         let base_timeout = context.limits.bypass_timeout;
         let row_size = layouts.get_newest_layout().own_row.targets.len().min(MAX_TIMEOUT_ROW_SIZE);
         let row_timeout = base_timeout * row_size as u32 / BASE_TIMEOUT_ROW_SIZE;
-        self.compute_time.max(row_timeout).clamp(base_timeout, base_timeout * 3)
+        let timeout = self.compute_time.max(row_timeout).clamp(base_timeout, base_timeout * 3);
+        // A round from another row travels twice: as a digest to its sender, and then to this node.
+        let is_row_intact = find_row(context.node, context).is_some_and(|row| {
+            context.feed.routes.find_intact_rows(&context.feed.config).contains(row)
+        });
+        let has_remote_source = !is_row_intact || !self.redirects.is_empty();
+        timeout + context.outgoing.round_trips.get_max_round_trip() * u32::from(has_remote_source)
     }
 }
 
@@ -218,13 +225,18 @@ fn choose_providers(
 ) -> impl Iterator<Item = NodeId> + use<> {
     let row_replica = find_row_replica(source, context);
     let replicas = &context.feed.config.get_placement(source).replicas;
-    // A follower has messages only after its own timeout.
-    let has_messages = |node| attempt_count > 2 || !context.feed.is_following(node);
-    let providers: Vec<_> = replicas
-        .iter()
-        .copied()
-        .filter(|&node| Some(node) != row_replica && has_messages(node))
-        .collect();
+    let intact_rows = context.feed.routes.find_intact_rows(&context.feed.config);
+    let mut providers =
+        Vec::from_iter(replicas.iter().copied().filter(|&it| Some(it) != row_replica));
+    if attempt_count <= 2 {
+        // A follower has messages only after its own timeout, and the rest of its row trails the others.
+        providers.retain(|&node| !context.feed.is_following(node));
+        let is_intact =
+            |&node: &NodeId| find_row(node, context).is_some_and(|it| intact_rows.contains(it));
+        if providers.iter().filter(|node| is_intact(node)).count() >= CONFIRMING_ROW_COUNT {
+            providers.retain(is_intact);
+        }
+    }
     let index = (context.node.0 as usize + attempt_count).checked_rem(providers.len());
     let provider = index.map(|index| providers[index]);
     // The source's own row may have lost only a frame or a relay, or be the only one left.

@@ -21,6 +21,7 @@ struct RoundInboxes(Vec<(ShardId, Option<PartialInbox>)>);
 
 struct PartialInbox {
     messages: Inbox,
+    byte_count: usize,
     /// Indexed by source.
     is_covered: Vec<bool>,
     missing_count: usize,
@@ -62,6 +63,7 @@ impl Inboxes {
             if let Some(inbox) = &mut inboxes.0[indices[destination_index]].1
                 && !inbox.is_covered[source.to_index()]
             {
+                inbox.byte_count += message.len();
                 inbox.messages.insert_message(source, &bundle.payload, message);
             }
         }
@@ -74,14 +76,14 @@ impl Inboxes {
         }
     }
 
-    pub fn take_inbox(&mut self, destination: ShardId, round: RoundId) -> Option<Inbox> {
+    pub fn take_inbox(&mut self, destination: ShardId, round: RoundId) -> Option<(Inbox, usize)> {
         let inboxes = self.rounds.get_mut(&round)?;
         let index = inboxes.find_index(destination).ok()?;
         let inbox = inboxes.0[index].1.take_if(|inbox| inbox.missing_count == 0)?;
         if inboxes.is_empty() {
             self.rounds.remove(&round);
         }
-        Some(inbox.messages)
+        Some((inbox.messages, inbox.byte_count))
     }
 
     pub fn iter_missing_sources(
@@ -118,6 +120,7 @@ impl PartialInbox {
         let source_count = shard_count.to_usize();
         Self {
             messages: Inbox::default(),
+            byte_count: 0,
             is_covered: vec![false; source_count],
             missing_count: source_count,
         }

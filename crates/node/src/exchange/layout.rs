@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
@@ -77,14 +76,14 @@ impl Layout {
         let config = &context.feed.config;
         let Some(row) = find_row(context.node, context) else { return Self::default() };
         let own_row = RowLayout::new(row, context);
-        let other_rows = (0..config.row_count).filter(|&other| other != row);
+        let other_rows = config.get_row_roles().get_active_rows().iter().filter(|&it| it != row);
         let find_relay = |row_replica| own_row.grid.as_ref()?.find_relay(row_replica, context.node);
         Self {
             other_rows: other_rows
                 .map(|row| RowLayout::new(row, context))
                 .filter(|layout| !layout.sent_shards.is_empty())
                 .collect(),
-            relayed_sources: iter_row_replicas(config, row)
+            relayed_sources: (config.iter_row_replicas(row))
                 .filter(|&(_, row_replica)| find_relay(row_replica) == Some(context.node))
                 .map(|(shard, _)| shard)
                 .collect(),
@@ -124,7 +123,7 @@ impl RowLayout {
         let (config, routes) = (&context.feed.config, &context.feed.routes);
         let (mut targets, mut sent_shards) =
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
-        for (shard, row_replica) in iter_row_replicas(config, row) {
+        for (shard, row_replica) in config.iter_row_replicas(row) {
             for holder in config.get_placement(shard).iter_holders() {
                 if find_row(holder, context) == Some(row) {
                     let is_executed = !context.feed.is_following(holder);
@@ -146,10 +145,4 @@ impl RowLayout {
             sent_shards,
         }
     }
-}
-
-/// Yields each shard with its voting replica in `row`.
-fn iter_row_replicas(config: &ClusterConfig, row: u8) -> impl Iterator<Item = (ShardId, NodeId)> {
-    let shards = config.get_shard_count().iter_shards();
-    shards.map(move |shard| (shard, config.get_placement(shard).replicas[usize::from(row)]))
 }

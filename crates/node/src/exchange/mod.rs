@@ -139,8 +139,8 @@ impl Exchange {
         self.publisher.handle_round_digest(from, source, digest, context);
     }
 
-    /// Returns the messages of `round` for `shard`, once all have arrived.
-    pub fn take_inbox(&mut self, shard: ShardId, round: RoundId) -> Option<Inbox> {
+    /// Returns the messages of `round` for `shard` and their size, once all have arrived.
+    pub fn take_inbox(&mut self, shard: ShardId, round: RoundId) -> Option<(Inbox, usize)> {
         self.inboxes.take_inbox(shard, round)
     }
 
@@ -185,10 +185,9 @@ fn get_first_round(block: BlockNumber) -> RoundId {
     RoundId { block, step: 0 }
 }
 
-/// Returns the voting replica of `source` in this node's row.
+/// Returns the replica of `source` in this node's row.
 fn find_row_replica(source: ShardId, context: &Context) -> Option<NodeId> {
-    let row = find_row(context.node, context)?;
-    context.feed.config.get_placement(source).replicas.get(usize::from(row)).copied()
+    context.feed.config.find_row_replica(source, find_row(context.node, context)?)
 }
 
 fn find_row(node: NodeId, context: &Context) -> Option<u8> {

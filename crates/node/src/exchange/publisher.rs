@@ -61,10 +61,17 @@ impl Publisher {
                 .filter(|&node| is_in_other_row(node, context));
             let receivers = layout.iter_substitution_targets(*source).chain(subscribers);
             let waiting_rows = Vec::from_iter(receivers.filter_map(|node| find_row(node, context)));
-            if !waiting_rows.is_empty()
-                && self.verify_or_hold_outbox(round, entry, &waiting_rows, context)
-            {
+            if waiting_rows.is_empty() {
+                continue;
+            }
+            let id = (round, *source);
+            if !self.digests.has_requested_block(id) {
+                self.digests.request_digests(id, outbox, &waiting_rows, context);
+            }
+            if self.digests.verify_outbox(id, outbox, context) {
                 verified.push(entry);
+            } else {
+                self.held_outboxes.insert(id);
             }
         }
         self.send_round(round, &verified, layout, true, context);
@@ -82,11 +89,22 @@ impl Publisher {
         context: &mut Context,
     ) {
         let id = (digest.round, source);
-        if self.digests.record_digest(from, source, digest, context)
-            && let Some((_, outbox)) = find_outbox(&self.retained, id)
-        {
-            self.digests.answer_requests(id, outbox, context);
-            self.due_outboxes.extend(self.held_outboxes.get(&id));
+        if !self.digests.record_digest(from, source, digest, context) {
+            return;
+        }
+        self.due_outboxes.extend(self.held_outboxes.get(&id));
+        if !digest.is_request {
+            return;
+        }
+        for block in [digest.round.block, digest.round.block + 1] {
+            let is_new = self.digests.add_subscriber(block, source, from);
+            let rounds = self.retained.range(get_first_round(block)..get_first_round(block + 1));
+            // A repeated request shows that the digest of its round was lost.
+            for (&round, _) in rounds.filter(|(round, _)| is_new || **round == digest.round) {
+                if let Some((_, outbox)) = find_outbox(&self.retained, (round, source)) {
+                    self.digests.send_digest((round, source), outbox, [from], false, context);
+                }
+            }
         }
     }
 
@@ -111,7 +129,7 @@ impl Publisher {
         }
     }
 
-    /// Returns whether `outbox` is verified. Otherwise, it is sent to the other rows once it is.
+    /// Returns whether `outbox`, which a subscription names, is verified. Otherwise, it is sent once it is.
     fn verify_or_hold_outbox(
         &mut self,
         round: RoundId,

@@ -4,6 +4,8 @@
 //! messages would repeat the wrong results, and so verify them. With one faulty node, only one row
 //! diverges, so the messages on which two rows agree are correct. A verified block does not replace the
 //! comparison: a shard can pass on wrong messages of its row, and still reach the correct digest.
+//!
+//! One request covers a whole block and the next, so the sibling's digests arrive without a round trip.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,14 +22,16 @@ pub(super) type OutboxId = (RoundId, ShardId);
 #[derive(Default)]
 pub(super) struct RoundDigests {
     comparisons: BTreeMap<OutboxId, Comparison>,
+    /// The siblings that get this node's digests of a block and a shard.
+    subscribers: BTreeMap<(BlockNumber, ShardId), BTreeSet<NodeId>>,
+    /// The blocks and shards whose digests this node has requested.
+    requests: BTreeSet<(BlockNumber, ShardId)>,
 }
 
 #[derive(Default)]
 struct Comparison {
     own_digest: Option<u128>,
     sibling_digests: BTreeMap<NodeId, u128>,
-    /// The siblings that wait for this node's digest.
-    requesters: BTreeSet<NodeId>,
     is_difference_counted: bool,
 }
 
@@ -37,30 +41,38 @@ impl RoundDigests {
         &mut self,
         from: NodeId,
         source: ShardId,
-        RoundDigest { round, digest, is_request }: RoundDigest,
+        RoundDigest { round, digest, .. }: RoundDigest,
         context: &Context,
     ) -> bool {
         let is_valid = is_in_other_row(from, context)
             && round.block <= context.feed.last_block + context.get_buffer_window();
         if is_valid {
-            let comparison = self.comparisons.entry((round, source)).or_default();
-            comparison.sibling_digests.insert(from, digest);
-            comparison.requesters.extend(is_request.then_some(from));
+            self.comparisons
+                .entry((round, source))
+                .or_default()
+                .sibling_digests
+                .insert(from, digest);
         }
         is_valid
+    }
+
+    /// Returns whether `sibling` is new, and so lacks the digests that this node has already computed.
+    pub fn add_subscriber(&mut self, block: BlockNumber, source: ShardId, sibling: NodeId) -> bool {
+        self.subscribers.entry((block, source)).or_default().insert(sibling)
     }
 
     /// A block that was aborted computes its rounds again.
     pub fn handle_new_outbox(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) {
         if let Some(comparison) = self.comparisons.get_mut(&id) {
             comparison.own_digest = None;
-            self.answer_requests(id, outbox, context);
+        }
+        if let Some(siblings) = self.subscribers.get(&(id.0.block, id.1)) {
+            self.send_digest(id, outbox, siblings.clone(), false, context);
         }
     }
 
-    pub fn answer_requests(&mut self, id: OutboxId, outbox: &Outbox, context: &mut Context) {
-        let requesters = std::mem::take(&mut self.comparisons.entry(id).or_default().requesters);
-        self.send_digest(id, outbox, requesters, false, context);
+    pub fn has_requested_block(&self, (round, source): OutboxId) -> bool {
+        self.requests.contains(&(round.block, source))
     }
 
     /// Asks the siblings outside `waiting_rows`, whose own replicas are late. If all of those
@@ -85,6 +97,7 @@ impl RoundDigests {
         if others.iter().all(has_failed) {
             others.extend(late);
         }
+        self.requests.insert((id.0.block, id.1));
         self.send_digest(id, outbox, others, true, context);
     }
 
@@ -110,13 +123,15 @@ impl RoundDigests {
 
     pub fn discard_blocks_before(&mut self, block: BlockNumber) {
         self.comparisons = self.comparisons.split_off(&(get_first_round(block), ShardId(0)));
+        self.subscribers = self.subscribers.split_off(&(block, ShardId(0)));
+        self.requests = self.requests.split_off(&(block, ShardId(0)));
     }
 
-    fn send_digest(
+    pub fn send_digest(
         &mut self,
         id @ (round, source): OutboxId,
         outbox: &Outbox,
-        siblings: BTreeSet<NodeId>,
+        siblings: impl IntoIterator<Item = NodeId>,
         is_request: bool,
         context: &mut Context,
     ) {

@@ -121,15 +121,14 @@ mod tests {
     use mergeledger_types::{Body, Operation};
 
     use super::*;
-    use crate::outgoing::ReplyAddress;
 
     const PART_BYTES: usize = 100_000;
 
     fn create_part(request: u64) -> BatchPart {
         let operations = [Operation { id: PaymentId(1), body: Body::Cancel }].into_iter().collect();
-        let (address, bytes) =
-            (ReplyAddress { connection: 1, request }, vec![0; PART_BYTES].into());
-        BatchPart::from_batch(address, bytes, &operations, 0, MonotonicTime::default())
+        let mut part = BatchPart::from_operations(request, &operations);
+        part.bytes = vec![0; PART_BYTES].into();
+        part
     }
 
     #[test]

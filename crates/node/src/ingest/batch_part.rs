@@ -9,6 +9,7 @@ use mergeledger_protocol::client::{OperationResult, Response};
 use mergeledger_protocol::status::NodeCounters;
 use mergeledger_types::{BlockNumber, MonotonicTime, OperationTable, Outcome, PaymentId};
 
+use super::validation::Submission;
 use crate::context::Context;
 use crate::counters::{count_outcome, record_latency};
 use crate::outgoing::ReplyAddress;
@@ -22,7 +23,10 @@ pub(crate) struct BatchPart {
     pub address: ReplyAddress,
     /// One encoded batch.
     pub bytes: Bytes,
+    /// Empty until the batch is validated.
     pub ids: Vec<PaymentId>,
+    /// `None` once the batch is validated, which precedes any `checked_block`.
+    pub(super) submission: Option<Submission>,
     /// No block up to this one decided any of `ids`.
     pub checked_block: Option<BlockNumber>,
     /// The blocks that have skipped the part because its check had expired.
@@ -40,17 +44,36 @@ struct FirstResponse {
 }
 
 impl BatchPart {
+    /// Returns a validated part of request `request`.
+    #[cfg(test)]
+    pub fn from_operations(request: u64, operations: &OperationTable) -> Self {
+        let mut bytes = Vec::new();
+        encode_batches(operations, &mut bytes);
+        let (arrival_time, cost, other_results) = Default::default();
+        Self {
+            address: ReplyAddress { connection: 1, request },
+            bytes: bytes.into(),
+            ids: operations.get_rows().iter().map(|row| row.id).collect(),
+            submission: None,
+            checked_block: None,
+            skip_count: 0,
+            client_indices: None,
+            first_response: Some(FirstResponse { arrival_time, cost, other_results }),
+        }
+    }
+
     pub fn from_batch(
         address: ReplyAddress,
         bytes: Bytes,
-        operations: &OperationTable,
+        submission: Submission,
         cost: u64,
         arrival_time: MonotonicTime,
     ) -> Self {
         Self {
             address,
             bytes,
-            ids: operations.get_rows().iter().map(|row| row.id).collect(),
+            ids: Vec::new(),
+            submission: Some(submission),
             checked_block: None,
             skip_count: 0,
             client_indices: None,
@@ -84,29 +107,46 @@ impl BatchPart {
     }
 
     pub(super) fn decode_operations(&self) -> OperationTable {
-        let mut operations = OperationTable::default();
-        decode_batches(&self.bytes, &mut operations).expect("ingest validated the batch");
-        operations
+        decode_parts(std::slice::from_ref(self))
     }
 
-    /// `operations` must be this part's, with other parent states.
-    pub(super) fn replace_operations(&mut self, operations: &OperationTable) {
-        assert_eq!(operations.len(), self.ids.len(), "operations belong to another part");
-        self.bytes = encode_operations(operations);
+    /// The rows of `operations` from `first_index` on must be this part's, with other parent states.
+    pub(super) fn replace_operations(&mut self, operations: &OperationTable, first_index: usize) {
+        self.bytes = self.encode_operations(operations, first_index, 0..self.ids.len() as u32);
     }
 
-    /// Returns a part with the ascending `indices` of `operations`, which must be this part's.
-    pub(super) fn select_operations(&self, operations: &OperationTable, indices: &[u32]) -> Self {
-        assert_eq!(operations.len(), self.ids.len(), "operations belong to another part");
-        assert!(indices.is_sorted(), "indices {indices:?} are not ascending");
-        let mut selected = OperationTable::default();
+    fn encode_operations(
+        &self,
+        operations: &OperationTable,
+        first_index: usize,
+        indices: impl ExactSizeIterator<Item = u32>,
+    ) -> Bytes {
+        let (mut selected, mut bytes) = (OperationTable::default(), Vec::new());
         selected.reserve_rows(indices.len());
-        indices.iter().for_each(|&index| selected.push_from(operations, index as usize));
+        for index in indices.map(|index| index as usize) {
+            let id = operations.get_rows()[first_index + index].id;
+            assert_eq!(id, self.ids[index], "the rows from {first_index} belong to another part");
+            selected.push_from(operations, first_index + index);
+        }
+        encode_batches(&selected, &mut bytes);
+        bytes.into_boxed_slice().into()
+    }
+
+    /// Returns a part with the ascending `indices` of this one, whose rows in `operations` start at
+    /// `first_index`.
+    pub(super) fn select_operations(
+        &self,
+        operations: &OperationTable,
+        first_index: usize,
+        indices: &[u32],
+    ) -> Self {
+        assert!(indices.is_sorted(), "indices {indices:?} are not ascending");
         Self {
             address: self.address,
-            bytes: encode_operations(&selected),
+            bytes: self.encode_operations(operations, first_index, indices.iter().copied()),
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
+            submission: None,
             skip_count: self.skip_count,
             client_indices: Some(indices.iter().map(|&it| self.get_client_index(it)).collect()),
             first_response: None,
@@ -208,10 +248,14 @@ impl BatchPart {
     }
 }
 
-fn encode_operations(operations: &OperationTable) -> Bytes {
-    let mut bytes = Vec::new();
-    encode_batches(operations, &mut bytes);
-    bytes.into_boxed_slice().into()
+/// Returns the operations of the validated `parts`, in order.
+pub(super) fn decode_parts(parts: &[BatchPart]) -> OperationTable {
+    let mut operations = OperationTable::default();
+    operations.reserve_rows(parts.iter().map(|part| part.ids.len()).sum());
+    for part in parts {
+        decode_batches(&part.bytes, &mut operations).expect("the batch is validated");
+    }
+    operations
 }
 
 /// `None` is a first commit.

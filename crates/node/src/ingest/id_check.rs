@@ -1,5 +1,6 @@
-//! The blocking work of the ID check: sorts operations into new, stored and unresolved ones, and
-//! finds the parents of the new settlements.
+//! The blocking work of the ID check: validates new batches, sorts operations into new, stored and
+//! unresolved ones, and finds the parents of the new settlements. A shard's parts share one table
+//! and each search.
 //!
 //! An ID counts as new only if a lookup that succeeded has ruled it out in every block.
 
@@ -7,19 +8,25 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use mergeledger_executor::compute_repeat_result;
-use mergeledger_protocol::client::OperationResult;
+use mergeledger_protocol::batch::decode_batches;
+use mergeledger_protocol::client::{OperationResult, Rejection};
 use mergeledger_storage::{MemoryLookup, ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, OperationTable, PaymentId, StoredOperation};
+use mergeledger_types::{Actors, BlockNumber, OperationTable, PaymentId};
 
 use super::archive_queue::count_task_ids;
-use super::batch_part::{BatchPart, Exceptions};
+use super::batch_part::{BatchPart, Exceptions, decode_parts};
+use super::legacy_read::{LegacyRead, collect_stated_states};
 use super::parent_search::{ParentSearch, ParentSource};
+use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// The limit on the distinct lookup IDs of a cold part, which is the unit in which callers share the
 /// disk.
 pub(super) const COLD_PART_ID_COUNT: usize = 64;
+
+/// Few encoded operations are shorter, which spares the table most reallocations.
+const OPERATION_BYTES: usize = 18;
 
 /// Where a check may look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +57,7 @@ pub(crate) struct IdCheckResult {
     pub scope: LookupScope,
     /// History was searched through this block.
     pub block: BlockNumber,
+    /// Omits the batches that this check has validated.
     pub id_count: usize,
     pub(super) new_parts: Vec<BatchPart>,
     /// Their IDs need a lookup with a wider scope, or a lost archive object.
@@ -57,6 +65,9 @@ pub(crate) struct IdCheckResult {
     /// Each with a result for every index. Those that are in another part are `Deferred`.
     pub(super) answers: Vec<(BatchPart, Exceptions)>,
     pub(super) failed_parts: Vec<BatchPart>,
+    /// The batches that failed validation.
+    pub(super) rejections: Vec<(ReplyAddress, Rejection)>,
+    pub legacy_reads: Vec<LegacyRead>,
     pub error: Option<StorageError>,
 }
 
@@ -64,7 +75,7 @@ pub(crate) struct IdCheckResult {
 pub(crate) fn check_ids(
     store: &ShardStore,
     parent_source: &ParentSource,
-    parts: Vec<BatchPart>,
+    mut parts: Vec<BatchPart>,
     block: BlockNumber,
     scope: LookupScope,
 ) -> IdCheckResult {
@@ -76,33 +87,79 @@ pub(crate) fn check_ids(
         cold_parts: Vec::new(),
         answers: Vec::new(),
         failed_parts: Vec::new(),
+        rejections: Vec::new(),
+        legacy_reads: Vec::new(),
         error: None,
     };
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for part in parts {
-        groups.entry(part.checked_block.unwrap_or_default()).or_default().push(part);
-    }
-    for (checked_block, parts) in groups {
-        let blocks = checked_block + 1..=block;
-        result.check_parts(&ParentSearch { store, source: parent_source, blocks, scope }, parts);
+    while let Some(first) = parts.first() {
+        let checked_block = first.checked_block;
+        let other_parts =
+            Vec::from_iter(parts.extract_if(.., |it| it.checked_block != checked_block));
+        let blocks = checked_block.unwrap_or_default() + 1..=block;
+        let search = ParentSearch { store, source: parent_source, blocks, scope };
+        let operations = result.validate_parts(&mut parts, &parent_source.actors);
+        result.check_parts(&search, std::mem::replace(&mut parts, other_parts), operations);
     }
     result
 }
 
 impl IdCheckResult {
-    fn check_parts(&mut self, search: &ParentSearch, parts: Vec<BatchPart>) {
-        match find_ids(search.store, &parts, search.blocks.clone(), self.scope) {
+    /// Keeps the `parts` whose IDs can be checked now, and returns their operations.
+    fn validate_parts(&mut self, parts: &mut Vec<BatchPart>, actors: &Actors) -> OperationTable {
+        let mut operations = OperationTable::default();
+        operations.reserve_rows(parts.iter().map(|it| it.bytes.len() / OPERATION_BYTES).sum());
+        let mut removals = Vec::new();
+        let is_removed = |part: &mut BatchPart| {
+            let Some(submission) = part.submission.take() else {
+                decode_batches(&part.bytes, &mut operations).expect("the batch is validated");
+                return false;
+            };
+            let first_index = operations.len();
+            let stated_states = (submission.validate_part(part, &mut operations, actors))
+                .map(|()| collect_stated_states(&operations, first_index));
+            let is_kept = stated_states.as_ref().is_ok_and(BTreeMap::is_empty);
+            removals.extend((!is_kept).then_some((submission, stated_states)));
+            !is_kept
+        };
+        let removed_parts = Vec::from_iter(parts.extract_if(.., is_removed));
+        if removed_parts.is_empty() {
+            return operations;
+        }
+        for (part, (submission, stated_states)) in removed_parts.into_iter().zip(removals) {
+            match stated_states {
+                Ok(stated_states) => self.legacy_reads.push(LegacyRead {
+                    block: self.block,
+                    stated_states,
+                    principal: submission.submitter.principal.clone(),
+                    shard: submission.shard,
+                    part,
+                }),
+                Err(rejection) => self.rejections.push((part.address, rejection)),
+            }
+        }
+        decode_parts(parts)
+    }
+
+    /// `operations` are those of `parts`.
+    fn check_parts(
+        &mut self,
+        search: &ParentSearch,
+        parts: Vec<BatchPart>,
+        operations: OperationTable,
+    ) {
+        let ids = Vec::from_iter(operations.get_rows().iter().map(|row| row.id));
+        match find_ids(search.store, &ids, search.blocks.clone(), self.scope) {
             Ok((lookup, loss)) => {
                 self.error = self.error.take().or(loss);
-                self.distribute_lookup(search, parts, &lookup)
+                self.resolve_parts(search, parts, operations, &lookup)
             }
             // A corrupt page fails only the IDs that need it.
             Err(StorageError::Corrupt { .. }) if parts.len() > 1 => {
-                parts.into_iter().for_each(|it| self.check_parts(search, vec![it]));
+                self.check_separately(search, parts)
             }
             Err(error @ StorageError::Corrupt { .. }) => {
                 self.error.get_or_insert(error);
-                parts.into_iter().for_each(|it| self.fail_unreadable_ids(search, it));
+                parts.into_iter().for_each(|it| self.fail_unreadable_ids(search, it, &operations));
             }
             Err(error) => {
                 self.error.get_or_insert(error);
@@ -111,9 +168,21 @@ impl IdCheckResult {
         }
     }
 
+    fn check_separately(&mut self, search: &ParentSearch, parts: Vec<BatchPart>) {
+        for part in parts {
+            let operations = part.decode_operations();
+            self.check_parts(search, vec![part], operations);
+        }
+    }
+
     /// Checks the other IDs again. The number of lookups does not grow with the number of failed IDs,
     /// because other callers' parts wait behind this one.
-    fn fail_unreadable_ids(&mut self, search: &ParentSearch, part: BatchPart) {
+    fn fail_unreadable_ids(
+        &mut self,
+        search: &ParentSearch,
+        part: BatchPart,
+        operations: &OperationTable,
+    ) {
         let failed_indices = search
             .store
             .find_unreadable_positions(&part.ids, search.blocks.clone())
@@ -121,78 +190,62 @@ impl IdCheckResult {
         if failed_indices.is_empty() || failed_indices.len() == part.ids.len() {
             return self.failed_parts.push(part);
         }
-        let operations = part.decode_operations();
         let mut other_indices = Vec::from_iter(0..part.ids.len() as u32);
         other_indices.retain(|index| failed_indices.binary_search(index).is_err());
         // The rejection replaces an unsent first response, so stored results wait for no commit.
-        let other_part = part.select_operations(&operations, &other_indices);
-        self.failed_parts.push(part.select_operations(&operations, &failed_indices));
-        self.check_parts(search, vec![other_part]);
-    }
-
-    fn distribute_lookup(
-        &mut self,
-        search: &ParentSearch,
-        parts: Vec<BatchPart>,
-        lookup: &MemoryLookup,
-    ) {
-        let (mut stored, mut unresolved) = (&lookup.stored[..], &lookup.unresolved_positions[..]);
-        let mut offset = 0;
-        for mut part in parts {
-            let end = offset + part.ids.len() as u32;
-            let (part_stored, part_unresolved);
-            (part_stored, stored) = stored.split_at(stored.partition_point(|hit| hit.0 < end));
-            (part_unresolved, unresolved) =
-                unresolved.split_at(unresolved.partition_point(|&position| position < end));
-            if part_stored.is_empty()
-                && part_unresolved.is_empty()
-                && !part.ids.iter().any(|id| id.is_settlement())
-            {
-                part.checked_block = Some(self.block);
-                self.new_parts.push(part);
-            } else {
-                let stored =
-                    part_stored.iter().map(|(position, record)| (position - offset, record));
-                self.resolve_part(
-                    search,
-                    part,
-                    stored,
-                    part_unresolved.iter().map(|it| it - offset),
-                );
-            }
-            offset = end;
-        }
+        let other_part = part.select_operations(operations, 0, &other_indices);
+        self.failed_parts.push(part.select_operations(operations, 0, &failed_indices));
+        self.check_separately(search, vec![other_part]);
     }
 
     /// Answers the stored IDs, and searches for the parents of the new settlements.
-    fn resolve_part<'a>(
+    fn resolve_parts(
         &mut self,
         search: &ParentSearch,
-        mut part: BatchPart,
-        stored: impl Iterator<Item = (u32, &'a StoredOperation)>,
-        cold_indices: impl Iterator<Item = u32>,
+        parts: Vec<BatchPart>,
+        mut operations: OperationTable,
+        lookup: &MemoryLookup,
     ) {
-        let mut operations = part.decode_operations();
-        let mut results = vec![None; operations.len()];
-        for (index, record) in stored {
-            let body = operations.get_body(&operations.get_rows()[index as usize]);
-            results[index as usize] = Some(compute_repeat_result(body, record));
+        if lookup.stored.is_empty()
+            && lookup.unresolved_positions.is_empty()
+            && operations.iter_settlements().next().is_none()
+        {
+            return parts.into_iter().for_each(|part| self.add_new_part(part));
         }
-        cold_indices.for_each(|index| results[index as usize] = Some(OperationResult::Deferred));
+        let mut results = vec![None; operations.len()];
+        for (index, record) in &lookup.stored {
+            let body = operations.get_body(&operations.get_rows()[*index as usize]);
+            results[*index as usize] = Some(compute_repeat_result(body, record));
+        }
+        for &index in &lookup.unresolved_positions {
+            results[index as usize] = Some(OperationResult::Deferred);
+        }
         let parents = match search.attach_parent_states(&mut operations, &mut results) {
             Ok(parents) => parents,
+            Err(_) if parts.len() > 1 => return self.check_separately(search, parts),
             Err(error) => {
                 self.error.get_or_insert(error);
-                return self.failed_parts.push(part);
+                return self.failed_parts.extend(parts);
             }
         };
         self.error = self.error.take().or(parents.loss);
-        if results.iter().any(Option::is_some) {
-            return self.split_part(part, &operations, &results);
+        let (mut start, mut changed_indices) = (0, &parents.changed_indices[..]);
+        for mut part in parts {
+            let end = start + part.ids.len();
+            let changed_count = changed_indices.partition_point(|&index| index < end);
+            if results[start..end].iter().any(Option::is_some) {
+                self.split_part(part, (&operations, start), &results[start..end]);
+            } else {
+                if changed_count > 0 {
+                    part.replace_operations(&operations, start);
+                }
+                self.add_new_part(part);
+            }
+            (start, changed_indices) = (end, &changed_indices[changed_count..]);
         }
-        if parents.has_changed_state {
-            part.replace_operations(&operations);
-        }
+    }
+
+    fn add_new_part(&mut self, mut part: BatchPart) {
         part.checked_block = Some(self.block);
         self.new_parts.push(part);
     }
@@ -201,7 +254,7 @@ impl IdCheckResult {
     fn split_part(
         &mut self,
         mut part: BatchPart,
-        operations: &OperationTable,
+        (operations, first_index): (&OperationTable, usize),
         results: &[Option<OperationResult>],
     ) {
         let has_answer = results.iter().flatten().any(|&it| it != OperationResult::Deferred);
@@ -217,16 +270,16 @@ impl IdCheckResult {
             LookupScope::Disk => group_for_archive(&part.ids, &cold_indices),
             _ => group_for_disk(&part.ids, &cold_indices),
         };
-        let mut cold_parts =
-            Vec::from_iter(cold_groups.iter().map(|it| part.select_operations(operations, it)));
+        let mut cold_parts = Vec::from_iter(
+            cold_groups.iter().map(|it| part.select_operations(operations, first_index, it)),
+        );
 
         // Stored results share the batch's first response, which saves a frame.
         let mut needs_answer = has_answer;
         if !new_indices.is_empty() {
-            let mut new_part = part.select_operations(operations, &new_indices);
-            new_part.checked_block = Some(self.block);
+            let mut new_part = part.select_operations(operations, first_index, &new_indices);
             needs_answer &= !part.transfer_first_response(&mut new_part, &list_results(results));
-            self.new_parts.push(new_part);
+            self.add_new_part(new_part);
         } else if !has_answer {
             let mut other_results = list_results(results);
             other_results.retain(|(index, _)| cold_groups[0].binary_search(index).is_err());
@@ -269,7 +322,7 @@ fn group_for_archive(ids: &[PaymentId], mut indices: &[u32]) -> Vec<Vec<u32>> {
 
 fn find_ids(
     store: &ShardStore,
-    parts: &[BatchPart],
+    ids: &[PaymentId],
     blocks: RangeInclusive<BlockNumber>,
     scope: LookupScope,
 ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
@@ -279,8 +332,7 @@ fn find_ids(
     {
         return Ok(Default::default());
     }
-    let ids = Vec::from_iter(parts.iter().map(|part| &part.ids[..])).concat();
-    let lookup = scope.find_operations(store, &ids, blocks);
+    let lookup = scope.find_operations(store, ids, blocks);
     #[cfg(feature = "planted-bugs")]
     if lookup.is_err() && is_planted(PlantedBug::FailedReadMeansNew) {
         return Ok(Default::default());
@@ -293,14 +345,10 @@ mod tests {
     use std::ops::Range;
     use std::sync::Arc;
 
-    use mergeledger_protocol::batch::encode_batches;
     use mergeledger_storage::{HistoryOptions, MemoryDisk, Store};
-    use mergeledger_types::{
-        Body, DecidedBlock, MonotonicTime, Operation, OperationTable, ShardId,
-    };
+    use mergeledger_types::{Body, DecidedBlock, Operation, OperationTable, ShardId};
 
     use super::*;
-    use crate::outgoing::ReplyAddress;
 
     fn create_operations(ids: impl Iterator<Item = u128>) -> OperationTable {
         ids.map(|id| Operation { id: PaymentId(id << 90), body: Body::Cancel }).collect()
@@ -319,11 +367,7 @@ mod tests {
         store.flush_blocks(BlockNumber(2)).unwrap();
         let name = disk.peek_file_names().into_iter().find(|name| name.ends_with(".segment"));
         disk.corrupt_byte(&name.unwrap(), 0);
-        let (operations, mut bytes) = (create_operations(0..20), Vec::new());
-        encode_batches(&operations, &mut bytes);
-        let address = ReplyAddress { connection: 1, request: 1 };
-        let part =
-            BatchPart::from_batch(address, bytes.into(), &operations, 0, MonotonicTime::default());
+        let part = BatchPart::from_operations(1, &create_operations(0..20));
         let source = ParentSource {
             legacy_end_block: BlockNumber(0),
             find_open_holds: &|_| Vec::new(),

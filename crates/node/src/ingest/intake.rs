@@ -1,6 +1,6 @@
 //! The operations that one replica has accepted and not yet appended to its stream.
 //!
-//! A flush checks their IDs in memory. An ID that needs a read waits in its connection's cold
+//! A flush validates them, and checks their IDs in memory. An ID that needs a read waits in its connection's cold
 //! queue, and the rest of its batch goes on. Only a part with a recent check is appended.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -142,6 +142,9 @@ impl Intake {
             LookupScope::Archive => context.counters.archive_id_count += result.id_count as u64,
         }
         self.queued.extend(result.new_parts);
+        for (address, rejection) in result.rejections {
+            context.outgoing.send_rejection(address, rejection);
+        }
         for (mut part, results) in result.answers {
             part.send_results(result.block, 0..results.len() as u32, &results, context);
         }

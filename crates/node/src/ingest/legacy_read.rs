@@ -1,7 +1,7 @@
 //! Replaces what callers state about the settlements of releases 0.3.0 and 0.4.0.
 //!
 //! Those are in other shards than their parent, so the driver reads them with the node's credentials.
-//! A batch with a `legacy` field reaches the ID check only afterwards.
+//! A batch with a `legacy` field leaves the ID check after its validation, and returns to it afterwards.
 
 use std::collections::BTreeMap;
 
@@ -39,13 +39,21 @@ impl LegacyRead {
         for settlement in operations.iter_settlements_mut().filter(|it| it.legacy.is_some()) {
             settlement.legacy = states.get(&settlement.parent).cloned().map(Box::new);
         }
-        self.part.replace_operations(&operations);
+        self.part.replace_operations(&operations, 0);
         Ok(self.part)
     }
 }
 
-pub(crate) fn collect_stated_states(operations: &OperationTable) -> LegacyStates {
-    let states = operations.iter_settlements().filter_map(|settlement| {
+/// Reads the rows from `first_index` on.
+pub(super) fn collect_stated_states(
+    operations: &OperationTable,
+    first_index: usize,
+) -> LegacyStates {
+    if !operations.may_have_other_bodies() {
+        return LegacyStates::new();
+    }
+    let states = operations.get_rows()[first_index..].iter().filter_map(|row| {
+        let settlement = operations.get_body(row).get_settlement()?;
         Some((settlement.parent, LegacyState::clone(settlement.legacy.as_ref()?)))
     });
     states.collect()

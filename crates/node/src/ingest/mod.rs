@@ -1,8 +1,10 @@
 //! The path of a batch from its arrival to its reply, apart from execution.
 
+mod admission;
 mod archive_queue;
 mod batch_part;
 mod credits;
+mod frame_pacing;
 mod id_check;
 mod intake;
 mod legacy_read;
@@ -13,13 +15,14 @@ mod schedule;
 mod sibling_decisions;
 mod stream_writer;
 mod validation;
+mod window;
 
 pub(crate) use self::archive_queue::count_task_ids;
+pub(crate) use admission::{PeriodInputs, UnfinishedCost};
 pub(crate) use batch_part::BatchPart;
 pub(crate) use credits::Credits;
 pub(crate) use id_check::{IdCheckResult, LookupScope, check_ids};
 pub(crate) use intake::{ColdJobUsage, Intake};
-pub(crate) use legacy_read::collect_stated_states;
 pub use legacy_read::{LegacyRead, LegacyStates};
 pub(crate) use load_meter::LoadMeter;
 pub(crate) use parent_search::{ParentSource, may_have_legacy_settlements};
@@ -27,4 +30,4 @@ pub(crate) use replies::{AgreedDecisions, Replies, accept_all_decisions};
 pub(crate) use schedule::{Flush, FlushSchedule};
 pub(crate) use sibling_decisions::{SiblingDecisions, send_decisions};
 pub(crate) use stream_writer::StreamWriter;
-pub(crate) use validation::{BatchValidator, has_hold_or_settlement};
+pub(crate) use validation::{Submission, Submitter};

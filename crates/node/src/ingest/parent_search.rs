@@ -35,7 +35,8 @@ pub(super) struct ParentSearch<'a> {
 
 #[derive(Default)]
 pub(super) struct ParentSearchResult {
-    pub has_changed_state: bool,
+    /// The settlements with a new `parent_state`, ascending.
+    pub changed_indices: Vec<usize>,
     /// The error of a lost archive object.
     pub loss: Option<StorageError>,
 }
@@ -82,9 +83,9 @@ impl ParentSearch<'_> {
                 }
             }
         }
-        let has_changed_state = !states.is_empty();
+        let changed_indices = states.iter().map(|(index, _)| *index).collect();
         states.into_iter().for_each(|(index, state)| operations.set_parent_state(index, state));
-        Ok(ParentSearchResult { has_changed_state, loss })
+        Ok(ParentSearchResult { changed_indices, loss })
     }
 
     /// Returns `None` if the `parent_state` of `settlement` still holds.

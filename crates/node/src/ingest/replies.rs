@@ -8,9 +8,12 @@ use std::collections::btree_map::Entry;
 use std::mem;
 
 use bytes::Bytes;
+use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::client::{OperationResult, Rejection, Response};
 use mergeledger_protocol::cut::StreamRange;
-use mergeledger_protocol::decisions::{DecisionStage, Decisions, EntryDecisions};
+use mergeledger_protocol::decisions::{
+    DecisionStage, Decisions, EncodedExceptions, EntryDecisions,
+};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::EntryId;
 use mergeledger_types::{BlockNumber, Outcome, PaymentId};
@@ -67,6 +70,8 @@ struct AppendedEntry {
     cost: u64,
     /// For each part that its block has answered, the indices that have no outcome yet.
     pending_indices: Vec<Vec<u32>>,
+    /// Those that were answered last.
+    answered_exceptions: Option<EncodedExceptions>,
 }
 
 impl AppendedEntry {
@@ -78,11 +83,15 @@ impl AppendedEntry {
     fn answer_parts(
         &mut self,
         block: BlockNumber,
-        exceptions: &[(u32, OperationResult)],
+        encoded: &EncodedExceptions,
         is_from_sibling: bool,
         context: &mut Context,
-    ) {
-        self.is_cut = true;
+    ) -> Result<(), DecodeError> {
+        if !self.has_unanswered_operations() || self.answered_exceptions.as_ref() == Some(encoded) {
+            return Ok(());
+        }
+        let exceptions = &encoded.decode()?;
+        (self.is_cut, self.answered_exceptions) = (true, Some(encoded.clone()));
         self.pending_indices.reserve_exact(self.parts.len() - self.pending_indices.len());
         let mut end = 0;
         for (part_index, part) in self.parts.iter_mut().enumerate() {
@@ -116,6 +125,7 @@ impl AppendedEntry {
                 context,
             ));
         }
+        Ok(())
     }
 
     fn into_unfinished_parts(self) -> impl Iterator<Item = BatchPart> {
@@ -127,7 +137,12 @@ impl AppendedEntry {
 
 impl Replies {
     pub fn get_uncut_cost(&self) -> u64 {
-        self.appended.values().filter(|entry| !entry.is_cut).map(|entry| entry.cost).sum()
+        self.get_uncut_cost_after(0)
+    }
+
+    pub fn get_uncut_cost_after(&self, position: u64) -> u64 {
+        let entries = self.appended.iter().filter(|(id, it)| !it.is_cut && id.position > position);
+        entries.map(|(_, entry)| entry.cost).sum()
     }
 
     /// Returns whether an entry that is in a cut has an operation without a result.
@@ -168,6 +183,7 @@ impl Replies {
                     is_cut: false,
                     cost,
                     pending_indices: Vec::new(),
+                    answered_exceptions: None,
                 },
             );
         }
@@ -238,12 +254,13 @@ impl Replies {
         let mut skipped_parts = Vec::new();
         for (decided, stage) in decisions.entries {
             let Entry::Occupied(mut entry) = self.appended.entry(decided.id) else { continue };
-            entry.get_mut().answer_parts(
-                decisions.block,
-                &decided.exceptions,
-                is_from_sibling,
-                context,
-            );
+            let (block, exceptions) = (decisions.block, &decided.exceptions);
+            if let Err(error) =
+                entry.get_mut().answer_parts(block, exceptions, is_from_sibling, context)
+            {
+                tracing::error!(%block, id = ?decided.id, %error, "ignoring malformed decisions");
+                continue;
+            }
             if stage != DecisionStage::Finished {
                 continue;
             }
@@ -266,8 +283,11 @@ impl Replies {
                 if skipped_indices.len() == part.ids.len() {
                     skipped_parts.push(part);
                 } else if !skipped_indices.is_empty() {
-                    skipped_parts
-                        .push(part.select_operations(&part.decode_operations(), &skipped_indices));
+                    skipped_parts.push(part.select_operations(
+                        &part.decode_operations(),
+                        0,
+                        &skipped_indices,
+                    ));
                 }
             }
         }

@@ -10,13 +10,14 @@ mod early_flushes;
 
 use std::time::Duration;
 
-use mergeledger_sequencer::FeedUpdate;
+use mergeledger_sequencer::{FeedUpdate, NextCut};
 use mergeledger_types::{BlockNumber, MonotonicTime, PhaseEstimator};
 
 use self::early_flushes::EarlyFlushes;
+use crate::round_trips::RoundTrips;
 
-/// Covers the report's way to the leader, and the cut's way from the leader to this node.
-const SEQUENCER_DELAY: Duration = Duration::from_millis(12);
+/// A report is to reach the leader this long before the cut.
+const REPORT_MARGIN: Duration = Duration::from_millis(10);
 /// While some entries are still uncertified, progress on the others is reported this often.
 const PARTIAL_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// With a shorter block interval, missing a cut costs less than the advance flush does.
@@ -35,9 +36,12 @@ pub(crate) enum Flush {
 
 pub(crate) struct FlushSchedule {
     block_interval: Duration,
+    /// Of the leader's timer, delayed by the way from the leader to this node.
     cut_phase: PhaseEstimator,
-    /// The time for which a sequencer relay may hold this node's report.
+    /// The round trip to the leader, and the time for which a relay may hold this node's report.
     report_delay: Duration,
+    /// To the most distant row that executes.
+    max_round_trip: Duration,
     /// A slowly decaying maximum of the time from a flush to the certification of all its entries.
     certification_delay: Duration,
     deadline: MonotonicTime,
@@ -62,6 +66,7 @@ impl FlushSchedule {
             block_interval,
             cut_phase: PhaseEstimator::default(),
             report_delay: Duration::ZERO,
+            max_round_trip: Duration::ZERO,
             certification_delay: Duration::from_millis(5),
             deadline: now + block_interval,
             advance_time: None,
@@ -72,15 +77,21 @@ impl FlushSchedule {
         }
     }
 
-    pub fn handle_cuts(&mut self, now: MonotonicTime, update: &FeedUpdate, report_delay: Duration) {
+    pub fn handle_cuts(
+        &mut self,
+        now: MonotonicTime,
+        update: &FeedUpdate,
+        relay_delay: Duration,
+        round_trips: &RoundTrips,
+    ) {
+        if let Some(NextCut { leader, time }) = update.next_cut {
+            self.cut_phase.record_observation(time, self.block_interval);
+            let round_trip =
+                update.config.find_node(leader).map(|it| round_trips.get_row_round_trip(it.row));
+            self.report_delay = relay_delay + round_trip.unwrap_or_default();
+        }
+        self.max_round_trip = round_trips.get_max_round_trip();
         let min_interval = update.config.find_early_cut_interval();
-        // The leader's timer cuts at the start of a window, and an early cut's time shows how long ago that was.
-        let last_cut = update.cuts.last().filter(|_| min_interval.is_some());
-        let offset =
-            last_cut.map_or(0, |cut| cut.timestamp_micros % self.block_interval.as_micros() as u64);
-        let timer_time = now + (self.block_interval - Duration::from_micros(offset));
-        self.cut_phase.record_observation(timer_time, self.block_interval);
-        self.report_delay = report_delay;
         self.early_flushes.handle_cuts(now, min_interval, &update.cuts);
     }
 
@@ -157,7 +168,7 @@ impl FlushSchedule {
         let Some(flush) = &mut self.open_flush else { return false };
         if self.append_time.is_none() && is_settled() {
             // A rare stall must not move the deadline far, because clients follow it slowly.
-            let delay = (now - flush.start_time).min(self.block_interval / 5);
+            let delay = (now - flush.start_time).min(self.block_interval / 5 + self.max_round_trip);
             let weight = if delay > self.certification_delay { 4 } else { 32 };
             self.certification_delay = (self.certification_delay * (weight - 1) + delay) / weight;
             self.open_flush = None;
@@ -172,10 +183,10 @@ impl FlushSchedule {
 
     fn start_next_interval(&mut self, now: MonotonicTime) {
         let interval = self.block_interval;
-        let lead_time = (self.certification_delay + self.report_delay + SEQUENCER_DELAY)
-            .clamp(interval / 12, interval / 2);
+        let lead_time = (self.certification_delay + self.report_delay + REPORT_MARGIN)
+            .clamp(interval / 12, interval / 2 + self.max_round_trip * 2);
         self.late_flush_limit =
-            self.deadline + lead_time.saturating_sub(self.report_delay + SEQUENCER_DELAY / 2);
+            self.deadline + lead_time.saturating_sub(self.report_delay + REPORT_MARGIN / 2);
         // The margin keeps a change of the lead time from selecting the same cut twice.
         let earliest_deadline = now + interval / 4;
         let elapsed_time = self.cut_phase.get_elapsed_time(earliest_deadline + lead_time, interval);

@@ -33,7 +33,8 @@ pub(crate) fn send_decisions(
 /// Each replica's decisions on this writer's operations, this one's too, until their block is verified.
 #[derive(Default)]
 pub(crate) struct SiblingDecisions {
-    blocks: BTreeMap<BlockNumber, Vec<(NodeId, Decisions)>>,
+    /// In order of arrival.
+    copies: Vec<(NodeId, Decisions)>,
 }
 
 impl SiblingDecisions {
@@ -70,31 +71,37 @@ impl SiblingDecisions {
         replica: NodeId,
         block: BlockNumber,
     ) -> impl Iterator<Item = &Decisions> {
-        let copies = self.blocks.get(&block).into_iter().flatten();
-        copies.filter(move |(other, _)| *other != replica).map(|(_, copy)| copy)
+        let copies = self.copies.iter().filter(move |(other, _)| *other != replica);
+        copies.map(|(_, copy)| copy).filter(move |copy| copy.block == block)
     }
 
     pub fn record_decisions(&mut self, replica: NodeId, decisions: Decisions) {
-        if !decisions.entries.is_empty() || !decisions.resolved.is_empty() {
-            self.blocks.entry(decisions.block).or_default().push((replica, decisions));
-        }
+        self.copies.push((replica, decisions));
     }
 
     pub fn discard_blocks_through(&mut self, block: BlockNumber) {
-        while let Some(first) = self.blocks.first_entry().filter(|first| *first.key() <= block) {
-            first.remove();
-        }
+        self.copies.retain(|(_, copy)| copy.block > block);
     }
 
-    /// Counts the siblings' decisions that contradict this replica's `own`, of a finished block.
+    /// Counts the siblings' latest decisions that contradict this replica's `own`, of a finished block.
     ///
     /// Either replica may be the one that has diverged, so neither stops here. Digests are chained,
     /// and their next comparison stops the one in the minority.
     pub fn verify_decisions(&self, own: &Decisions, context: &mut Context) {
-        let (node, copies) = (context.node, self.blocks.get(&own.block).into_iter().flatten());
-        let entries = (copies.filter(|(replica, _)| *replica != node))
-            .flat_map(|(sibling, copy)| copy.entries.iter().map(move |entry| (sibling, entry)));
-        for (sibling, entry) in entries {
+        let node = context.node;
+        let copies = self.copies.iter().filter(|(it, copy)| *it != node && copy.block == own.block);
+        let entries = (copies.clone()).flat_map(|(sibling, copy)| {
+            copy.entries.iter().map(move |entry| (sibling, copy.stage, entry))
+        });
+        for (sibling, stage, entry) in entries {
+            let is_later_copy = |(replica, copy): &(NodeId, Decisions)| {
+                replica == sibling
+                    && copy.stage > stage
+                    && copy.entries.iter().any(|it| it.id == entry.id)
+            };
+            if copies.clone().any(is_later_copy) {
+                continue;
+            }
             let own_entry = own.entries.iter().find(|own_entry| own_entry.id == entry.id);
             if !own_entry.is_some_and(|own_entry| is_consistent(entry, own_entry)) {
                 tracing::error!(%sibling, block = %own.block, id = ?entry.id, "a sibling decided an entry differently");
@@ -111,18 +118,26 @@ impl SiblingDecisions {
 
     #[cfg(feature = "planted-bugs")]
     pub fn find_newest_block(&self) -> Option<BlockNumber> {
-        self.blocks.keys().next_back().copied()
+        self.copies.iter().map(|(_, copy)| copy.block).max()
     }
 }
 
 /// Returns whether `earlier` can be a stage of `finished`.
 fn is_consistent(earlier: &EntryDecisions, finished: &EntryDecisions) -> bool {
-    let mut remaining = finished.exceptions.iter().peekable();
+    if earlier == finished {
+        return true;
+    }
+    let (Ok(exceptions), Ok(final_exceptions)) =
+        (earlier.exceptions.decode(), finished.exceptions.decode())
+    else {
+        return false;
+    };
+    let mut remaining = final_exceptions.iter().peekable();
     let is_kept = |&(index, result): &(u32, OperationResult)| {
         let final_result = remaining.next_if(|exception| exception.0 == index);
         result == OperationResult::Deferred || final_result == Some(&(index, result))
     };
-    earlier.exceptions.iter().all(is_kept)
+    exceptions.iter().all(is_kept)
         && remaining.next().is_none()
         && (earlier.skipped_indices.is_empty()
             || earlier.skipped_indices == finished.skipped_indices)

@@ -1,9 +1,9 @@
 //! This node's own stream of one shard in one epoch: appending, and counting acknowledgements.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use mergeledger_protocol::config::ShardEpoch;
+use mergeledger_protocol::config::{ClusterConfig, ShardEpoch};
 use mergeledger_protocol::cut::StreamId;
 use mergeledger_protocol::peer::{EntryId, ReplicaMessage, StreamEntry};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
@@ -35,7 +35,6 @@ struct UncertifiedEntry {
     omitted_siblings: Vec<NodeId>,
     /// The last cut when the entry was appended.
     append_block: BlockNumber,
-    append_time: MonotonicTime,
     /// The start of the retransmit timeout.
     send_time: MonotonicTime,
     /// When the newest copy was sent.
@@ -83,8 +82,8 @@ impl StreamWriter {
         self.uncertified.is_empty()
     }
 
-    pub fn get_uncertified_bytes(&self) -> u64 {
-        self.uncertified.iter().map(|it| it.entry.batches.len() as u64).sum()
+    pub fn get_certified_position(&self) -> u64 {
+        self.certified_position
     }
 
     /// Returns the last cut at the time when the oldest uncertified entry was appended.
@@ -112,7 +111,6 @@ impl StreamWriter {
             acknowledgers: Vec::new(),
             omitted_siblings: Vec::new(),
             append_block: context.feed.last_block,
-            append_time: context.now,
             send_time: context.now,
             send_count: 1,
             queue_time: context.now,
@@ -142,13 +140,11 @@ impl StreamWriter {
         {
             uncertified.acknowledgers.push(acknowledger);
         }
-        let quorum_size = config.get_quorum_size();
         while let Some(first) =
-            self.uncertified.pop_front_if(|first| first.acknowledgers.len() >= quorum_size)
+            self.uncertified.pop_front_if(|first| first.has_quorum(&context.feed.config))
         {
             let (position, byte_count) = (first.entry.id.position, first.entry.batches.len());
             self.certified_position = position;
-            context.congestion.record_certification(byte_count, context.now - first.append_time);
             self.uncut.push_back(UncutEntry { position, hash: first.hash, byte_count });
             // The link delivers, so the next entry is only queued. A copy would lengthen that queue.
             // But repeated resends show a loss, which may include the next entry.
@@ -162,14 +158,15 @@ impl StreamWriter {
     /// A timeout often means that the link is congested, and copies would delay it further. So only
     /// the oldest entry is resent, and those that a later one with a majority shows to be lost.
     pub fn retransmit_entries(&mut self, context: &mut Context) {
-        let quorum_size = context.feed.config.get_quorum_size();
-        let has_majority = |entry: &UncertifiedEntry| entry.acknowledgers.len() >= quorum_size;
+        let config = Arc::clone(&context.feed.config);
+        let has_majority = |entry: &UncertifiedEntry| entry.has_quorum(&config);
         let entry_count = self.uncertified.iter().rposition(has_majority).unwrap_or(1);
         for entry in self.uncertified.iter_mut().take(entry_count) {
             if entry.is_queued(context) {
                 entry.send_time = context.now;
             }
-            let timeout = context.limits.retransmit_timeout * entry.send_count.min(8);
+            let timeout = context.limits.retransmit_timeout * entry.send_count.min(8)
+                + context.outgoing.round_trips.get_max_round_trip();
             if !has_majority(entry) && context.has_elapsed(entry.send_time, timeout) {
                 (entry.send_time, entry.send_count) = (context.now, entry.send_count + 1);
                 entry.send_to_siblings(|_| true, context);
@@ -182,22 +179,23 @@ impl StreamWriter {
         }
     }
 
-    /// Returns how many bytes of new entries the links to a majority and the congestion control allow.
+    /// Returns how many bytes of new entries the links to a majority allow.
     pub fn get_free_bytes(&self, context: &Context) -> usize {
         let config = &context.feed.config;
-        let get_free_bytes = |&replica: &NodeId| match replica == context.node {
+        let get_free_bytes = |replica: NodeId| match replica == context.node {
             true => usize::MAX,
             false => context.outgoing.links.get_free_bytes(replica),
         };
-        let replicas = &config.get_placement(self.stream.shard).replicas;
-        let mut byte_counts = Vec::from_iter(replicas.iter().map(get_free_bytes));
-        let link_bytes =
-            *byte_counts.select_nth_unstable(replicas.len() - config.get_quorum_size()).1;
-        link_bytes.min(context.congestion.get_free_bytes())
+        config.find_quorum_value(self.stream.shard, get_free_bytes).unwrap_or(0)
     }
 }
 
 impl UncertifiedEntry {
+    /// The quorum is fixed within an epoch, and a new epoch replaces the writer.
+    fn has_quorum(&self, config: &ClusterConfig) -> bool {
+        config.has_quorum(self.entry.id.stream.shard, |node| self.acknowledgers.contains(&node))
+    }
+
     /// A congested link does not count, because its peer may be down.
     fn is_queued(&self, context: &Context) -> bool {
         let links = &context.outgoing.links;

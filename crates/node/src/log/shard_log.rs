@@ -9,6 +9,7 @@ use bytes::Bytes;
 use mergeledger_executor::EffectsLink;
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::StreamRange;
+use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::{EntryId, StreamEntry};
 use mergeledger_storage::{LogLocation, LogReader};
 use mergeledger_types::BlockNumber;
@@ -67,6 +68,11 @@ impl From<StreamEntry> for EntrySource {
 impl EntrySource {
     pub fn get_byte_count(&self) -> usize {
         self.batches.get_byte_count()
+    }
+
+    /// Returns `None` if the entry has none, or if it has left memory.
+    pub fn find_checked_block(&self) -> Option<BlockNumber> {
+        EntryPayload::decode(self.batches.get_bytes_in_memory()?).ok()?.checked_block
     }
 
     pub fn load_entry(self, reader: &LogReader) -> Result<StreamEntry, PayloadError> {

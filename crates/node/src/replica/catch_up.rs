@@ -57,6 +57,8 @@ struct BlockProgress {
     entry_request_time: Option<MonotonicTime>,
     entry_request_count: usize,
     block_request_time: Option<MonotonicTime>,
+    /// Subtracted from the timeout of the current request.
+    skipped_duration: Duration,
     /// How often the last request may still be repeated to the same sibling.
     remaining_repeat_count: usize,
     failed_request_count: usize,
@@ -91,7 +93,7 @@ impl CatchUp {
     }
 
     pub fn record_cuts(&mut self, cuts: &[Arc<Cut>], next_block: BlockNumber, context: &Context) {
-        self.cuts = self.cuts.split_off(&next_block);
+        self.cuts.extract_if(..next_block, |_, _| true).for_each(drop);
         if !context.is_distant(self.shard, next_block) {
             self.cuts.extend(cuts.iter().map(|cut| (cut.block, Arc::clone(cut))));
         }
@@ -193,10 +195,9 @@ impl CatchUp {
 
     /// Leaves a pause in case no sibling has the block yet.
     fn shorten_timeout(&mut self, context: &Context) {
-        let waited_time = context.limits.fetch_timeout * 15 / 16;
+        self.progress.skipped_duration = context.limits.fetch_timeout * 15 / 16;
         self.progress.remaining_repeat_count = 0;
-        self.progress.block_request_time =
-            Some(MonotonicTime(context.now.0.saturating_sub(waited_time)));
+        self.progress.block_request_time = Some(context.now);
     }
 
     /// Looks past the logged blocks, so that fetching overlaps with applying.
@@ -333,7 +334,8 @@ impl CatchUp {
                 && progress.block + context.get_execution_slack() >= context.feed.watermark
                 && !context.is_peer_transferring(sibling);
             let timeout = if is_silent || is_answer_due { timeout / 4 } else { timeout };
-            if !context.has_elapsed(request_time, timeout) {
+            if !context.has_elapsed(request_time, timeout.saturating_sub(progress.skipped_duration))
+            {
                 return None;
             }
             // A repeat replaces a request that waits there. Another sibling would send a second copy.
@@ -362,7 +364,8 @@ impl CatchUp {
         {
             return progress.snapshot_source.take();
         }
-        progress.block_request_time = Some(context.now);
+        (progress.block_request_time, progress.skipped_duration) =
+            (Some(context.now), Duration::ZERO);
         progress.remaining_repeat_count = MAX_REPEAT_COUNT;
         let (sibling, block) =
             (siblings[self.sibling_index.checked_rem(siblings.len())?], progress.block);

@@ -23,8 +23,10 @@ pub(super) struct CrossCheck {
 }
 
 impl CrossCheck {
-    pub fn record_sample(&mut self, block: BlockNumber, ids: Vec<PaymentId>) {
-        if !ids.is_empty() {
+    /// Early cuts do not multiply the searches.
+    pub fn record_sample(&mut self, block: BlockNumber, ids: Vec<PaymentId>, context: &Context) {
+        let interval = context.feed.config.block_interval * SAMPLE_INTERVAL_BLOCK_COUNT as u32;
+        if !ids.is_empty() && block.0.is_multiple_of(context.feed.count_period_blocks(interval)) {
             self.sample = Some((block, ids));
         }
     }
@@ -61,7 +63,8 @@ fn find_conflicts(
         let counts = find_parent_and_count(&hit.1).zip(commits.get(&hit.0).copied().flatten());
         let is_uncounted =
             counts.is_some_and(|(earlier, own)| earlier.0 == own.0 && earlier.1 >= own.1);
-        hit.1.outcome.get_block() < block && (is_sampled(hit) || is_uncounted)
+        let is_duplicate = is_sampled(hit) && hit.1.to_view().find_expired_hold().is_none();
+        hit.1.outcome.get_block() < block && (is_duplicate || is_uncounted)
     });
     Ok(hits)
 }

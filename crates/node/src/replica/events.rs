@@ -17,7 +17,7 @@ use super::{PendingQuery, Phase, Replica};
 use crate::NodeError;
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
-use crate::ingest::IdCheckResult;
+use crate::ingest::{IdCheckResult, LegacyRead};
 use crate::limits::STORAGE_RETRY_INTERVAL;
 use crate::log::{BlockOrigin, EffectsHeader};
 use crate::outgoing::ReplyAddress;
@@ -54,6 +54,7 @@ pub(crate) enum ReplicaEvent {
 pub(crate) enum ReplicaOutput {
     /// Messages to publish.
     Outboxes(Vec<(RoundId, Outbox)>),
+    LegacyReads(Vec<LegacyRead>),
     Scrubbed(ScrubStep),
     /// The archiver reports the failures that the archive caused.
     ReadFailed(StorageError),
@@ -111,7 +112,7 @@ impl Replica {
                 open.execution.handle_messages_sent(round.step, context.now);
                 let mut outboxes = vec![(round, outbox)];
                 if let Some(early) = early_results {
-                    self.streams.answer_early(round, &early.layout, early.results, context);
+                    self.streams.answer_early(round, early.entries, early.resolved, context);
                     outboxes.extend(early.deferred_demands.map(|outbox| {
                         (open.execution.handle_deferred_demands(round.block + 1), outbox)
                     }));
@@ -125,9 +126,9 @@ impl Replica {
                 open.execution.become_idle();
                 open.record_block(&mut completed, context)?;
                 // The cut has fixed the outcomes, so the reply need not wait for the effects' fsync.
-                self.streams.answer_block(&completed, context);
-                let CompletedBlock { block, layout, effects, .. } = *completed;
-                let header = EffectsHeader { shard: self.id, block, ranges: layout.ranges };
+                self.streams.answer_block(&mut completed, context);
+                let CompletedBlock { block, ranges, effects, .. } = *completed;
+                let header = EffectsHeader { shard: self.id, block, ranges };
                 self.log.append_block(header, BlockOrigin::Executed, effects, &mut context.log);
                 context.counters.executed_block_count += 1;
             }
@@ -138,11 +139,14 @@ impl Replica {
             }
             (ReplicaEvent::IdsChecked(mut result), phase) => {
                 let error = result.error.take();
+                let legacy_reads = std::mem::take(&mut result.legacy_reads);
                 self.streams.intake.handle_check_result(*result, context);
                 if !matches!(phase, Phase::Open(_)) {
                     self.streams.reject_all(context);
                 }
+                // Only a check in memory has legacy reads, and it cannot fail.
                 error.map_or(Ok(()), Err)?;
+                return Ok(Some(ReplicaOutput::LegacyReads(legacy_reads)));
             }
             (ReplicaEvent::CrossChecked(block, result), _) => {
                 report_duplicates(self.id, block, &result?, context)
@@ -152,7 +156,7 @@ impl Replica {
                 for mut completed in blocks {
                     open.applied_block = completed.block;
                     open.record_block(&mut completed, context)?;
-                    self.streams.answer_block(&completed, context);
+                    self.streams.answer_block(&mut completed, context);
                 }
                 result?;
             }

@@ -21,7 +21,7 @@ use super::{ReplicaEvent, Work};
 use crate::context::Context;
 use crate::exchange::{Exchange, Waiter};
 use crate::limits::STORAGE_RETRY_INTERVAL;
-use crate::log::ShardLog;
+use crate::log::{EntrySource, ShardLog};
 
 pub(super) struct Execution {
     id: ShardId,
@@ -32,6 +32,11 @@ pub(super) struct Execution {
     queued_blocks: BTreeMap<BlockNumber, Box<QueuedBlock>>,
     /// Of the queued blocks and the staged one.
     first_ids: BTreeMap<BlockNumber, Arc<IdSet>>,
+    /// The `nonblocking_bytes` of the tasks of the next block, and of the one after it. Each step adds its
+    /// messages, because the last one commits all of them.
+    nonblocking_bytes: [Option<usize>; 2],
+    /// History had this block when the shard was opened, so only later ones are in memory.
+    stored_block: BlockNumber,
     /// The next block has a round for the demands of deferred payments.
     may_have_deferrals: bool,
     /// The newest block for which this shard has sent that round.
@@ -62,13 +67,20 @@ impl Stage {
 }
 
 impl Execution {
-    pub fn new(id: ShardId, finished_block: BlockNumber, may_have_deferrals: bool) -> Self {
+    pub fn new(
+        id: ShardId,
+        finished_block: BlockNumber,
+        stored_block: BlockNumber,
+        may_have_deferrals: bool,
+    ) -> Self {
         Self {
             id,
             finished_block,
             stage: Stage::Idle,
             queued_blocks: BTreeMap::new(),
             first_ids: BTreeMap::new(),
+            nonblocking_bytes: [None; 2],
+            stored_block,
             may_have_deferrals,
             deferred_demand_block: finished_block,
             retry_time: MonotonicTime::default(),
@@ -87,6 +99,10 @@ impl Execution {
 
     pub fn is_idle(&self) -> bool {
         matches!(self.stage, Stage::Idle)
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Running)
     }
 
     fn can_apply_next_block(&self, log: &ShardLog, context: &Context) -> bool {
@@ -121,9 +137,32 @@ impl Execution {
         }
         let (source, shard) = (self.find_cut_source(block, log, context)?, Arc::clone(shard));
         let previous_ids = self.first_ids.get(&block.saturating_sub(1)).cloned();
+        self.nonblocking_bytes[usize::from(block > next_block)] =
+            self.measure_memory_input(&source, context);
         Some(Box::new(move || {
             ReplicaEvent::Started(block, shard.start_block(source, previous_ids))
         }))
+    }
+
+    /// Returns the size of the entries, unless they or the history after their checks may be on disk.
+    fn measure_memory_input(&self, source: &CutSource, context: &Context) -> Option<usize> {
+        let recent_block_count = context.limits.history.recent_block_count;
+        let oldest_block = source.cut.block.saturating_sub(recent_block_count);
+        let oldest_block = oldest_block.max(self.stored_block);
+        let measure_entry = |entry: &EntrySource| {
+            (entry.find_checked_block()? >= oldest_block).then_some(entry.get_byte_count())
+        };
+        source.entries.iter().map(measure_entry).sum()
+    }
+
+    /// Returns the `nonblocking_bytes` of the work that [`Self::create_demand_work`] has just returned.
+    pub fn find_demand_bytes(&self) -> Option<usize> {
+        self.nonblocking_bytes[usize::from(self.first_ids.contains_key(&self.get_next_block()))]
+    }
+
+    /// Like [`Self::find_demand_bytes`], for [`Self::create_round_work`].
+    pub fn find_round_bytes(&self) -> Option<usize> {
+        self.nonblocking_bytes[0]
     }
 
     /// Returns the next round's work, if its input is complete.
@@ -199,11 +238,16 @@ impl Execution {
     ) -> Option<(u8, Inbox, Inbox)> {
         let block = self.get_next_block();
         let Stage::Waiting { step, since, deferred_demands } = &mut self.stage else { return None };
+        let mut take_messages = |step| {
+            let (inbox, byte_count) = exchange.take_inbox(self.id, RoundId { block, step })?;
+            self.nonblocking_bytes[0] = self.nonblocking_bytes[0].map(|sum| sum + byte_count);
+            Some(inbox)
+        };
         if *step == RoundId::DEFERRED_DEMAND_STEP {
-            *deferred_demands = exchange.take_inbox(self.id, RoundId { block, step: *step })?;
+            *deferred_demands = take_messages(*step)?;
             *step = 0;
         }
-        let inbox = exchange.take_inbox(self.id, RoundId { block, step: *step })?;
+        let inbox = take_messages(*step)?;
         let round_count = context.feed.config.get_rules_version(block).get_pass_round_count();
         context.counters.round_micros[usize::from(*step % round_count)] +=
             (context.now - *since).as_micros() as u64;
@@ -260,6 +304,7 @@ impl Execution {
     pub fn handle_block_completed(&mut self, block: BlockNumber, may_have_deferrals: bool) {
         assert_eq!(block, self.get_next_block(), "completed block of shard {}", self.id);
         (self.finished_block, self.may_have_deferrals) = (block, may_have_deferrals);
+        self.nonblocking_bytes = [self.nonblocking_bytes[1], None];
         self.queued_blocks.remove(&block);
         self.first_ids.remove(&block);
     }

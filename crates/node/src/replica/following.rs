@@ -35,7 +35,7 @@ impl Followers {
             }
             let block = CopiedBlock {
                 block: completed.block,
-                ranges: completed.layout.ranges.clone(),
+                ranges: completed.ranges.clone(),
                 entries: Vec::new(),
                 effects: completed.effects.clone(),
             };

@@ -87,6 +87,8 @@ pub(crate) struct Replica {
     digest_poll: DigestPoll,
     /// While the replica joins, the one that it replaces has verified the archive through this block.
     handover_block: BlockNumber,
+    /// The replica's row is being removed, and it has verified the archive's copies of its blocks.
+    is_releasable: bool,
     /// Each snapshot transfer that times out selects the next sibling as the source.
     failed_transfer_count: usize,
     /// The snapshots that were installed since the replica last matched a committed digest.
@@ -134,6 +136,7 @@ impl Replica {
             log_leases: LogLeases::default(),
             digest_poll: DigestPoll::default(),
             handover_block: BlockNumber(0),
+            is_releasable: false,
             failed_transfer_count: 0,
             unmatched_snapshot_count: 0,
         }
@@ -281,6 +284,7 @@ impl Replica {
             open.has_complete_index = open.shard.store.is_index_complete();
             open.archive_queries.expire_queries(context);
             open.held_answers.expire_answers(context);
+            open.redirect_queries(context);
             open.sibling_digests.resend_unverified_digest(context);
             let (now, timeout) = (context.now, context.limits.query_timeout);
 
@@ -335,8 +339,11 @@ impl Replica {
         }
     }
 
-    /// A replica that is joining reports too, so that the sequencer learns when it has caught up.
+    /// A learner or a joining replica reports too, so that the sequencer learns when it has caught up.
     pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
+        if self.is_leaving_with_row(context) {
+            return self.create_release_report();
+        }
         let open = self.get_open_shard().filter(|open| open.has_matched())?;
         let durable_block = open.durable_block;
         #[cfg(feature = "planted-bugs")]
@@ -345,9 +352,10 @@ impl Replica {
             false => durable_block,
         };
         // No move may replace a complete index with an incomplete one.
-        let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
-            && self.has_complete_index()
-            && self.is_handover_complete();
+        let placement = context.feed.config.get_placement(self.id);
+        let is_joining = self.has_complete_index()
+            && (placement.learners.contains(&context.node)
+                || placement.joining == Some(context.node) && self.is_handover_complete());
         let (certified_position, certified_hash) =
             self.streams.writer.get_cuttable_prefix(context.limits.max_cut_bytes);
         let (shard, epoch) = (self.id, self.streams.writer.get_epoch());
@@ -467,8 +475,8 @@ impl Replica {
         self.streams.intake.get_outstanding_cost() + self.streams.replies.get_uncut_cost()
     }
 
-    pub fn get_uncertified_bytes(&self) -> u64 {
-        self.streams.writer.get_uncertified_bytes()
+    pub fn get_uncertified_cost(&self, context: &Context) -> u64 {
+        self.streams.get_uncertified_cost(context)
     }
 
     pub fn awaits_decisions(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_protocol::status::HotAccount;
 use mergeledger_types::{BlockNumber, NodeId};
 
@@ -59,13 +60,13 @@ impl OpenShard {
             let ledger = &shard.lock_state().ledger;
             (ledger.may_have_deferrals(), ledger.compute_digest())
         };
-        let digests =
-            CommittedDigests::new((checkpoint_block, digest), shard.store.get_last_block());
+        let stored_block = shard.store.get_last_block();
+        let digests = CommittedDigests::new((checkpoint_block, digest), stored_block);
         let id = shard.id;
         Self {
             has_complete_index: shard.store.is_index_complete(),
             shard,
-            execution: Execution::new(id, checkpoint_block, may_have_deferrals),
+            execution: Execution::new(id, checkpoint_block, stored_block, may_have_deferrals),
             catch_up: CatchUp::new(id),
             followers: Followers::default(),
             state_history: StateHistory::new(checkpoint_block, digest.state),
@@ -99,7 +100,11 @@ impl OpenShard {
         self.followers.push_effects(self.shard.id, completed, context);
         self.sibling_digests.record_own_digest(digest, context);
         self.verify_matched_block(context);
-        self.cross_check.record_sample(completed.block, std::mem::take(&mut completed.sampled_ids));
+        self.cross_check.record_sample(
+            completed.block,
+            std::mem::take(&mut completed.sampled_ids),
+            context,
+        );
         self.account_count = completed.account_count;
         self.account_table_bytes = completed.account_table_bytes;
         self.hottest_accounts = std::mem::take(&mut completed.statistics.hottest_accounts);
@@ -177,6 +182,10 @@ impl OpenShard {
                 ChainState::Mismatch(block, origin) => (block, origin),
             };
         let stored_block = self.shard.store.get_last_block();
+        // A running task may just have stored its own execution of `block`, and not this copy.
+        if origin != BlockOrigin::Executed && block <= stored_block && self.execution.is_running() {
+            return Ok(None);
+        }
         if origin == BlockOrigin::Executed || block <= stored_block {
             return Err(ShardError::Diverged(block));
         }
@@ -196,8 +205,24 @@ impl OpenShard {
         is_rejected: &dyn Fn(&PendingQuery) -> bool,
         context: &mut Context,
     ) {
-        self.queries.reject_queries(is_rejected, context);
-        self.history_queries.reject_queries(is_rejected, context);
+        let find_response = |query: &PendingQuery, _: &Context| {
+            is_rejected(query).then_some(Response::Rejected(Rejection::Unavailable))
+        };
+        self.queries.end_queries(&find_response, context);
+        self.history_queries.end_queries(&find_response, context);
+    }
+
+    /// Sends the reads that wait for a block to the siblings that have had it for a while. A client
+    /// learns of a block from the two fastest rows, and its own may be neither.
+    pub fn redirect_queries(&mut self, context: &mut Context) {
+        let finished_block = self.execution.get_finished_block();
+        let find_response = |query: &PendingQuery, context: &Context| {
+            let block = query.get_required_block();
+            (block > finished_block && query.is_redirectable()).then_some(())?;
+            self.sibling_digests.find_faster_siblings(block, context).map(Response::Redirect)
+        };
+        self.queries.end_queries(&find_response, context);
+        self.history_queries.end_queries(&find_response, context);
     }
 
     /// Blocks up to `checkpoint_block` are durable whatever the log holds.

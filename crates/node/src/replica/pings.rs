@@ -68,11 +68,7 @@ impl Pings {
             self.responders.push(node);
         }
         self.response_times.insert(node, context.now);
-        let config = &context.feed.config;
-        let replicas = config.get_placement(shard).replicas.iter();
-        if replicas.filter(|node| self.responders.contains(node)).count()
-            >= config.get_quorum_size()
-        {
+        if context.feed.config.has_quorum(shard, |node| self.responders.contains(&node)) {
             (self.confirmed_block, self.pending) = (context.feed.last_block, None);
             self.responders.clear();
         }

@@ -1,5 +1,6 @@
 //! Reads of one shard. Each answer reflects exactly one finished block, and names it.
 
+mod lookups;
 mod settlements;
 
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use mergeledger_types::{
     list_parent_lookup_ids,
 };
 
+use self::lookups::answer_new_lookups;
 use self::settlements::read_settlements;
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
@@ -45,6 +47,7 @@ pub(crate) struct PendingQuery {
     pub lookup: Option<Box<PartialLookup>>,
     /// The state of a `Summarize` between its tasks.
     pub summary: Option<Box<PartialSummary>>,
+    pub can_redirect: bool,
     /// `None` if the caller may read all accounts.
     pub scope: Option<Arc<Scope>>,
 }
@@ -78,6 +81,23 @@ impl PendingQuery {
                 | Query::GetBlockTime(_)
                 | Query::HashHistory { .. }
         )
+    }
+
+    /// Returns whether a caller waits for it, and any replica can answer it. An exact block may be pinned.
+    pub(super) fn is_redirectable(&self) -> bool {
+        self.can_redirect
+            && matches!(self.selector, BlockSelector::AtLeast(_))
+            && matches!(
+                self.query,
+                Query::ReadAccounts(_) | Query::FindPayments(_) | Query::ReadSettlements(_)
+            )
+    }
+
+    fn create_response(&self, block: BlockNumber, mut answer: Answer) -> Response {
+        if let Some(scope) = &self.scope {
+            filter_answer(&mut answer, scope);
+        }
+        Response::Answer { block, answer }
     }
 
     pub(super) fn validate_keys(&self, context: &Context) -> Result<(), Rejection> {
@@ -136,18 +156,17 @@ impl QueryQueue {
         self.queries.push_back(query);
     }
 
-    pub fn reject_queries(
+    /// Ends each query for which `find_response` returns a response.
+    pub fn end_queries(
         &mut self,
-        is_rejected: &dyn Fn(&PendingQuery) -> bool,
+        find_response: &dyn Fn(&PendingQuery, &Context) -> Option<Response>,
         context: &mut Context,
     ) {
         self.queries.retain(|query| {
-            let is_rejected = is_rejected(query);
-            if is_rejected {
-                self.cost_sum -= query.estimate_cost();
-                context.outgoing.send_rejection(query.address, Rejection::Unavailable);
-            }
-            !is_rejected
+            let Some(response) = find_response(query, context) else { return true };
+            self.cost_sum -= query.estimate_cost();
+            context.outgoing.send_response(query.address, response);
+            false
         });
     }
 
@@ -176,146 +195,179 @@ impl QueryQueue {
                 self.push_query(query);
             }
         }
-        (!ready_queries.is_empty()).then(|| create_query_work(shard, ready_queries, scope, context))
+        (!ready_queries.is_empty())
+            .then(|| create_query_work(shard, ready_queries, (finished_block, scope), context))
     }
 }
 
-/// `shard` must have finished the block that each query requires.
+/// `shard` must have finished `finished_block`, and no query may require a later one.
 pub(super) fn create_query_work(
     shard: &Arc<Shard>,
     queries: Vec<PendingQuery>,
-    scope: LookupScope,
+    (finished_block, scope): (BlockNumber, LookupScope),
     context: &Context,
 ) -> Work {
-    let (shard, now, page_size) = (Arc::clone(shard), context.now, context.limits.page_size);
-    let legacy_end_block = context.feed.config.find_legacy_end_block();
-    Box::new(move || {
-        let (mut answers, mut unfinished_queries) = (Vec::new(), Vec::new());
-        for mut query in queries {
-            match answer_query(&shard, &mut query, scope, page_size, legacy_end_block, now)
-                .transpose()
-            {
+    let task = QueryTask {
+        shard: Arc::clone(shard),
+        finished_block,
+        scope,
+        page_size: context.limits.page_size,
+        legacy_end_block: context.feed.config.find_legacy_end_block(),
+        now: context.now,
+    };
+    Box::new(move || task.answer_queries(queries))
+}
+
+struct QueryTask {
+    shard: Arc<Shard>,
+    finished_block: BlockNumber,
+    scope: LookupScope,
+    page_size: usize,
+    legacy_end_block: BlockNumber,
+    now: MonotonicTime,
+}
+
+impl QueryTask {
+    fn answer_queries(&self, queries: Vec<PendingQuery>) -> ReplicaEvent {
+        let (mut answers, mut unfinished_queries) = (Vec::with_capacity(queries.len()), Vec::new());
+        let shared_answers = answer_new_lookups(&self.shard.store, &queries, self.finished_block);
+        for (mut query, shared_answer) in queries.into_iter().zip(shared_answers) {
+            let result = match shared_answer {
+                Some(answer) => Ok(Some(query.create_response(self.finished_block, answer))),
+                None if query.is_history_query() => self.read_history(&mut query),
+                None => Ok(self.read_ledger(&mut query)),
+            };
+            match result.transpose() {
                 Some(result) => answers.push((query.address, result)),
                 None => unfinished_queries.push(query),
             }
         }
         ReplicaEvent::Answered(answers, unfinished_queries)
-    })
-}
-
-/// Returns `None` if the query needs a further task, to continue a summary or to read the archive.
-fn answer_query(
-    shard: &Shard,
-    pending: &mut PendingQuery,
-    scope: LookupScope,
-    page_size: usize,
-    legacy_end_block: BlockNumber,
-    now: MonotonicTime,
-) -> Result<Option<Response>, StorageError> {
-    if let Query::GetBlockTime(block) | Query::ExportPayments { first_block: block, .. } =
-        pending.query
-        && scope != LookupScope::Archive
-        && block.max(BlockNumber(1)) < shard.store.get_first_local_block()
-    {
-        return Ok(None);
     }
-    let mut state = shard.lock_state();
-    let newest_block = state.ledger.get_block();
-    let block = match pending.selector {
-        BlockSelector::AtLeast(_) => newest_block,
-        BlockSelector::Exactly(block) => block,
-    };
-    state.renew_pin(block, now);
-    let answer = match pending.query {
-        Query::ReadAccounts(ref ids) => {
-            state.ledger.read_accounts(block, ids).map(Answer::Accounts)
+
+    /// Returns `None` if the query needs a further task, to continue a summary.
+    fn read_ledger(&self, pending: &mut PendingQuery) -> Option<Response> {
+        let Self { page_size, now, .. } = *self;
+        let mut state = self.shard.lock_state();
+        let newest_block = state.ledger.get_block();
+        let block = match pending.selector {
+            BlockSelector::AtLeast(_) => newest_block,
+            BlockSelector::Exactly(block) => block,
+        };
+        state.renew_pin(block, now);
+        let answer = match pending.query {
+            Query::ReadAccounts(ref ids) => {
+                state.ledger.read_accounts(block, ids).map(Answer::Accounts)
+            }
+            Query::PinBlock => state.pin_block(block, now).then_some(Answer::Pinned),
+            Query::ScanAccounts { cursor } => {
+                (state.ledger.scan_accounts(block, cursor, page_size))
+                    .map(|(accounts, next_cursor)| Answer::AccountPage { accounts, next_cursor })
+            }
+            Query::Summarize => {
+                let partial = pending.summary.get_or_insert_default();
+                match state.ledger.advance_summary(block, partial, page_size * SUMMARY_PAGE_COUNT) {
+                    Some(None) => {
+                        state.pin_block(block, now);
+                        pending.selector = BlockSelector::Exactly(block);
+                        return None;
+                    }
+                    summary => summary.flatten().map(Answer::Summary),
+                }
+            }
+            _ => unreachable!("the query reads history"),
+        };
+        drop(state);
+        Some(match answer {
+            Some(answer) => pending.create_response(block, answer),
+            None => Response::Rejected(Rejection::BlockTooOld { newest_block }),
+        })
+    }
+
+    /// Returns `None` if the query needs a further task, to read the archive. It waits for the ledger's
+    /// lock, and so for execution, only to renew a pin.
+    fn read_history(&self, pending: &mut PendingQuery) -> Result<Option<Response>, StorageError> {
+        let (scope, page_size, store) = (self.scope, self.page_size, &self.shard.store);
+        if let Query::GetBlockTime(block) | Query::ExportPayments { first_block: block, .. } =
+            pending.query
+            && scope != LookupScope::Archive
+            && block.max(BlockNumber(1)) < store.get_first_local_block()
+        {
+            return Ok(None);
         }
-        Query::PinBlock => state.pin_block(block, now).then_some(Answer::Pinned),
-        Query::ScanAccounts { cursor } => (state.ledger.scan_accounts(block, cursor, page_size))
-            .map(|(accounts, next_cursor)| Answer::AccountPage { accounts, next_cursor }),
-        Query::Summarize => {
-            let partial = pending.summary.get_or_insert_default();
-            match state.ledger.advance_summary(block, partial, page_size * SUMMARY_PAGE_COUNT) {
-                Some(None) => {
-                    state.pin_block(block, now);
-                    pending.selector = BlockSelector::Exactly(block);
+        let block = match pending.selector {
+            BlockSelector::AtLeast(_) => self.finished_block,
+            BlockSelector::Exactly(block) => {
+                self.shard.lock_state().renew_pin(block, self.now);
+                block
+            }
+        };
+        let answer = match pending.query {
+            Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids) => {
+                let reads_settlements = matches!(pending.query, Query::ReadSettlements(_));
+                let family_ids =
+                    reads_settlements.then(|| list_parent_lookup_ids(ids.iter().copied()));
+                let lookup_ids = family_ids.as_ref().unwrap_or(ids);
+                let lookup =
+                    advance_lookup(store, lookup_ids, block, scope, pending.lookup.take())?;
+                if !lookup.unresolved_positions.is_empty() {
+                    (pending.selector, pending.lookup) =
+                        (BlockSelector::Exactly(block), Some(lookup));
                     return Ok(None);
                 }
-                summary => summary.flatten().map(Answer::Summary),
+                let records = FamilyRecords::new(&lookup.records);
+                if reads_settlements {
+                    Answer::Settlements(read_settlements(
+                        store,
+                        ids,
+                        &records,
+                        self.legacy_end_block,
+                    )?)
+                } else {
+                    Answer::Payments(
+                        ids.iter().map(|&id| records.find_record(id).cloned()).collect(),
+                    )
+                }
             }
-        }
-        // History reads can wait for the disk, so they release the ledger first.
-        Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids) => {
-            drop(state);
-            let reads_settlements = matches!(pending.query, Query::ReadSettlements(_));
-            let family_ids = reads_settlements.then(|| list_parent_lookup_ids(ids.iter().copied()));
-            let lookup_ids = family_ids.as_ref().unwrap_or(ids);
-            let lookup =
-                advance_lookup(&shard.store, lookup_ids, block, scope, pending.lookup.take())?;
-            if !lookup.unresolved_positions.is_empty() {
-                (pending.selector, pending.lookup) = (BlockSelector::Exactly(block), Some(lookup));
-                return Ok(None);
+            Query::GetBlockTime(target) if target > block => Answer::BlockTime(None),
+            Query::GetBlockTime(target) => Answer::BlockTime(store.find_block_time(target)?),
+            Query::HashHistory { first_block } => {
+                Answer::HistoryHash(hash_history(store, first_block, block, page_size)?)
             }
-            let records = FamilyRecords::new(&lookup.records);
-            Some(if reads_settlements {
-                Answer::Settlements(read_settlements(
-                    &shard.store,
-                    ids,
-                    &records,
-                    legacy_end_block,
-                )?)
-            } else {
-                Answer::Payments(ids.iter().map(|&id| records.find_record(id).cloned()).collect())
-            })
-        }
-        Query::GetBlockTime(target) if target > block => Some(Answer::BlockTime(None)),
-        Query::GetBlockTime(target) => {
-            drop(state);
-            Some(Answer::BlockTime(shard.store.find_block_time(target)?))
-        }
-        Query::HashHistory { first_block } => {
-            drop(state);
-            Some(Answer::HistoryHash(hash_history(&shard.store, first_block, block, page_size)?))
-        }
-        Query::ExportPayments { first_block, .. } if first_block > block => {
-            Some(Answer::ExportedBlocks { blocks: Vec::new(), last_block: block })
-        }
-        Query::ExportPayments { first_block, ref accounts, operation_limit } => {
-            drop(state);
-            let page_size = page_size.min(operation_limit as usize);
-            let result = shard.store.read_blocks(first_block, block, page_size);
-            let first_block = first_block.max(BlockNumber(1));
-            if result.as_ref().is_err_and(StorageError::is_object_loss)
-                && let Some(last_block) = shard.store.find_declared_loss_end(first_block)?
-            {
-                let blocks = LostBlocks { first_block, last_block };
-                return Ok(Some(Response::Rejected(Rejection::BlocksLost(blocks))));
+            Query::ExportPayments { first_block, .. } if first_block > block => {
+                Answer::ExportedBlocks { blocks: Vec::new(), last_block: block }
             }
-            let (mut blocks, last_block) = result?;
-            // Before the selection, which must not depend on a hidden leg.
-            if let Some(scope) = &pending.scope {
-                blocks.iter_mut().for_each(|decided| *decided = scope.filter_block(decided));
-                blocks.retain(|decided| !decided.operations.is_empty());
+            Query::ExportPayments { first_block, ref accounts, operation_limit } => {
+                let page_size = page_size.min(operation_limit as usize);
+                let result = store.read_blocks(first_block, block, page_size);
+                let first_block = first_block.max(BlockNumber(1));
+                if result.as_ref().is_err_and(StorageError::is_object_loss)
+                    && let Some(last_block) = store.find_declared_loss_end(first_block)?
+                {
+                    let blocks = LostBlocks { first_block, last_block };
+                    return Ok(Some(Response::Rejected(Rejection::BlocksLost(blocks))));
+                }
+                let (mut blocks, last_block) = result?;
+                // Before the selection, which must not depend on a hidden leg.
+                if let Some(scope) = &pending.scope {
+                    blocks.iter_mut().for_each(|decided| *decided = scope.filter_block(decided));
+                    blocks.retain(|decided| !decided.operations.is_empty());
+                }
+                if !accounts.is_empty() {
+                    blocks
+                        .iter_mut()
+                        .for_each(|decided| *decided = decided.select_accounts(accounts));
+                    blocks.retain(|decided| !decided.operations.is_empty());
+                }
+                Answer::ExportedBlocks {
+                    blocks: blocks.iter().map(ExportedBlock::encode).collect(),
+                    last_block,
+                }
             }
-            if !accounts.is_empty() {
-                blocks.iter_mut().for_each(|decided| *decided = decided.select_accounts(accounts));
-                blocks.retain(|decided| !decided.operations.is_empty());
-            }
-            Some(Answer::ExportedBlocks {
-                blocks: blocks.iter().map(ExportedBlock::encode).collect(),
-                last_block,
-            })
-        }
-    };
-    Ok(Some(match answer {
-        Some(mut answer) => {
-            if let Some(scope) = &pending.scope {
-                filter_answer(&mut answer, scope);
-            }
-            Response::Answer { block, answer }
-        }
-        None => Response::Rejected(Rejection::BlockTooOld { newest_block }),
-    }))
+            _ => unreachable!("the query reads the ledger"),
+        };
+        Ok(Some(pending.create_response(block, answer)))
+    }
 }
 
 fn filter_answer(answer: &mut Answer, scope: &Scope) {
@@ -353,6 +405,7 @@ fn advance_lookup(
     let task_ids = Vec::from_iter(remaining_ids.take(id_count));
     let (result, loss) = scope.find_operations(store, &task_ids, BlockNumber(1)..=block)?;
     loss.map_or(Ok(()), Err)?;
+    store.record_lookup_hits(&result.stored);
     let positions = Vec::from_iter(unresolved_positions.drain(..id_count));
     records.extend(result.stored.into_iter().map(|hit| hit.1));
     unresolved_positions

@@ -1,17 +1,17 @@
 //! One replica's part in its shard's streams: it writes its own, and acknowledges its siblings'.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem::take;
 
-use mergeledger_executor::BlockResults;
-use mergeledger_protocol::client::{OperationResult, Rejection};
+use mergeledger_protocol::client::Rejection;
 use mergeledger_protocol::config::ShardEpoch;
 use mergeledger_protocol::cut::StreamId;
-use mergeledger_protocol::decisions::{DecisionStage, Decisions};
+use mergeledger_protocol::decisions::{DecisionStage, Decisions, EntryDecisions};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::{EntryId, ReplicaMessage, RoundId};
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId, ShardId};
 
-use crate::completed_block::{BlockLayout, CompletedBlock};
+use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::ingest::{
     AgreedDecisions, Intake, Replies, SiblingDecisions, StreamWriter, accept_all_decisions,
@@ -30,7 +30,7 @@ pub(super) struct Streams {
     /// This replica's, of the finished blocks that are not verified, in order.
     held_decisions: VecDeque<Decisions>,
     /// What `answer_early` has last published of the unfinished block.
-    early_results: Option<(RoundId, BlockResults)>,
+    early_results: Option<Decisions>,
     /// Entries, own ones included, whose writer waits for this replica's vote.
     unacknowledged: BTreeSet<EntryId>,
     /// Whether the next append has an entry without operations. The block that takes it is not idle,
@@ -72,7 +72,7 @@ impl Streams {
     }
 
     /// Appends the parts whose check is recent enough to last until their cut. Returns whether some
-    /// of them wait for the links, or for the congestion control.
+    /// of them wait for the links.
     pub fn append_batches(
         &mut self,
         verified_block: BlockNumber,
@@ -84,7 +84,7 @@ impl Streams {
         if self.writer.count_pending_cuts(context.limits.max_cut_bytes) > margin_block_count {
             return false;
         }
-        if std::mem::take(&mut self.is_expiry_trigger_due) {
+        if take(&mut self.is_expiry_trigger_due) {
             let payload = EntryPayload::encode(verified_block, &[]);
             self.unacknowledged.insert(self.writer.append_entry(payload.into(), log, context));
         }
@@ -98,9 +98,6 @@ impl Streams {
             return true;
         }
         let parts = self.intake.take_checked_parts(oldest_block, byte_limit);
-        parts.iter().for_each(|it| {
-            context.congestion.record_append(it.bytes.len(), it.get_outstanding_cost())
-        });
         #[cfg(feature = "planted-bugs")]
         let parts = Vec::from_iter(parts.into_iter().map(|mut part| {
             if is_planted(PlantedBug::SiblingDecisionsExtendCheck) {
@@ -117,58 +114,66 @@ impl Streams {
         self.intake.has_checked_parts(oldest_block)
     }
 
-    /// `round` follows the grant round that gave `results`. Publishes only what that round has changed.
+    /// A stream without a reachable majority is stalled, and so says nothing about queues.
+    pub fn get_uncertified_cost(&self, context: &Context) -> u64 {
+        let timeout = 2 * context.feed.timing.control_period;
+        let is_reachable = |node| node == context.node || !context.is_peer_silent(node, timeout);
+        let cost = self.intake.get_outstanding_cost()
+            + self.replies.get_uncut_cost_after(self.writer.get_certified_position());
+        if cost > 0 && context.feed.config.has_quorum(self.shard, is_reachable) { cost } else { 0 }
+    }
+
+    /// `round` follows the grant round that gave these results. Publishes only what that round has changed.
     pub fn answer_early(
         &mut self,
-        round: RoundId,
-        layout: &BlockLayout,
-        results: BlockResults,
+        RoundId { block, step }: RoundId,
+        entries: Vec<EntryDecisions>,
+        resolved: Vec<(PaymentId, Outcome)>,
         context: &mut Context,
     ) {
+        let stage = DecisionStage::Step(step);
         // A block that starts again repeats its rounds.
-        let previous = (self.early_results.take())
-            .filter(|(earlier, _)| earlier.block == round.block && earlier.step < round.step)
-            .map(|(_, previous)| previous);
-        let exceptions = (&results.exceptions[..], previous.as_ref().map(|it| &it.exceptions[..]));
-        let has_new_outcomes = previous.as_ref().is_none_or(|it| it.resolved != results.resolved);
-        let select_decisions = |writer| Decisions {
-            block: round.block,
-            stage: DecisionStage::Step(round.step),
-            entries: layout.select_entries(writer, exceptions, &[]),
-            resolved: if has_new_outcomes { results.resolved.clone() } else { Vec::new() },
+        let previous = self.early_results.take().filter(|it| it.block == block && it.stage < stage);
+        let has_new_outcomes = previous.as_ref().is_none_or(|it| it.resolved != resolved);
+        let select_decisions = |writer| {
+            let is_selected = |&(index, entry): &(usize, &EntryDecisions)| {
+                entry.id.stream.writer == writer
+                    && previous.as_ref().is_none_or(|it| it.entries[index] != *entry)
+            };
+            let entries = entries.iter().enumerate().filter(is_selected);
+            let entries = entries.map(|(_, entry)| entry.clone()).collect();
+            let resolved = if has_new_outcomes { resolved.clone() } else { Vec::new() };
+            Decisions { block, stage, entries, resolved }
         };
         self.handle_decisions(context.node, select_decisions(context.node), context);
         send_decisions(self.shard, select_decisions, context);
-        self.early_results = Some((round, results));
+        self.early_results = Some(Decisions { block, stage, entries, resolved });
     }
 
-    pub fn answer_block(&mut self, completed: &CompletedBlock, context: &mut Context) {
-        let CompletedBlock { block, layout, exceptions, skipped_indices, resolved, .. } = completed;
-        let select_entries =
-            |writer| layout.select_entries(writer, (exceptions, None), skipped_indices);
-        let create_decisions = |entries, resolved| Decisions {
-            block: *block,
-            stage: DecisionStage::Finished,
-            entries,
-            resolved,
-        };
+    /// Takes the decisions of `completed`.
+    pub fn answer_block(&mut self, completed: &mut CompletedBlock, context: &mut Context) {
+        let (block, stage) = (completed.block, DecisionStage::Finished);
+        let create_decisions = |entries, resolved| Decisions { block, stage, entries, resolved };
         self.early_results = None;
         self.is_expiry_trigger_due = context.feed.is_registered()
             && completed.is_expiry_near(context.feed.config.block_interval);
-        let own = create_decisions(select_entries(context.node), resolved.clone());
-        let unanswered =
-            own.entries.iter().filter(|it| self.replies.has_unanswered_operations(it.id));
-        let unanswered = create_decisions(unanswered.cloned().collect(), resolved.clone());
-        self.handle_decisions(context.node, unanswered, context);
         // The last grant round has sent all outcomes, so the siblings learn only what stays deferred.
-        if has_deferral(exceptions) {
+        if !completed.undecided_entry_ids.is_empty() {
             let select_decisions = |writer| {
-                let mut entries = select_entries(writer);
-                entries.retain(|entry| has_deferral(&entry.exceptions));
-                create_decisions(entries, Vec::new())
+                let entries = completed.entries.iter().filter(|entry| {
+                    entry.id.stream.writer == writer
+                        && completed.undecided_entry_ids.contains(&entry.id)
+                });
+                create_decisions(entries.cloned().collect(), Vec::new())
             };
             send_decisions(self.shard, select_decisions, context);
         }
+        let mut own = create_decisions(take(&mut completed.entries), take(&mut completed.resolved));
+        own.entries.retain(|entry| entry.id.stream.writer == context.node);
+        let unanswered =
+            own.entries.iter().filter(|it| self.replies.has_unanswered_operations(it.id));
+        let unanswered = create_decisions(unanswered.cloned().collect(), own.resolved.clone());
+        self.handle_decisions(context.node, unanswered, context);
         self.sibling_decisions.verify_decisions(&own, context);
         if !own.entries.is_empty() || !own.resolved.is_empty() {
             self.held_decisions.push_back(own);
@@ -194,14 +199,15 @@ impl Streams {
         let is_from_sibling = from != context.node;
         #[cfg(feature = "planted-bugs")]
         if is_from_sibling && is_planted(PlantedBug::SiblingDecisionsOmitUndecided) {
-            for entry in &mut decisions.entries {
-                entry.exceptions.retain(|exception| exception.1 != OperationResult::Deferred);
-            }
+            decisions.entries.iter_mut().for_each(crate::planted_bugs::omit_undecided_operations);
         }
         decisions.entries.retain(|entry| self.replies.is_waiting_for(entry.id));
         // A settlement's ID can have several results, for different requests. So its waiters take
         // them in order, from `answer_verified_blocks`.
         decisions.resolved.retain(|(id, _)| self.replies.is_deferred(*id) && !id.is_settlement());
+        if decisions.entries.is_empty() && decisions.resolved.is_empty() {
+            return;
+        }
         let needs_verification = context.needs_verification(self.shard);
         if !needs_verification {
             let parts = self.replies.apply_decisions(
@@ -261,10 +267,6 @@ impl Streams {
             context.outgoing.send_to_sibling(id.stream.writer, self.shard, message);
         }
     }
-}
-
-fn has_deferral(exceptions: &[(u32, OperationResult)]) -> bool {
-    exceptions.iter().any(|(_, result)| *result == OperationResult::Deferred)
 }
 
 fn get_current_epoch(shard: ShardId, context: &Context) -> ShardEpoch {

@@ -23,13 +23,15 @@ impl Replica {
     ) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let work = open.execution.create_round_work(&open.shard, &self.log, exchange, context)?;
-        Some(self.create_task(work))
+        let byte_count = open.execution.find_round_bytes().filter(|_| open.shard.is_unlocked());
+        Some(ReplicaTask { nonblocking_bytes: byte_count, ..self.create_task(work) })
     }
 
     pub fn create_demand_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let work = open.execution.create_demand_work(&open.shard, &self.log, context)?;
-        Some(self.create_task(work))
+        let byte_count = open.execution.find_demand_bytes().filter(|_| open.shard.is_unlocked());
+        Some(ReplicaTask { nonblocking_bytes: byte_count, ..self.create_task(work) })
     }
 
     pub fn create_query_task(
@@ -54,7 +56,8 @@ impl Replica {
     pub fn create_archive_query_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let Phase::Open(open) = &mut self.phase else { return None };
         let queries = vec![open.archive_queries.take_query()?];
-        let work = create_query_work(&open.shard, queries, LookupScope::Archive, context);
+        let search = (open.execution.get_finished_block(), LookupScope::Archive);
+        let work = create_query_work(&open.shard, queries, search, context);
         Some(self.create_task(work))
     }
 
@@ -98,7 +101,9 @@ impl Replica {
             (take_parts(&mut self.streams.intake, block)?, Arc::clone(&open.shard));
         let legacy_end_block = context.feed.config.find_legacy_end_block();
         let actors = context.feed.config.audit_log.actors.clone();
-        Some(self.create_task(Box::new(move || {
+        let nonblocking_bytes =
+            (scope == LookupScope::Memory).then(|| parts.iter().map(|it| it.bytes.len()).sum());
+        let task = self.create_task(Box::new(move || {
             let find_open_holds = &|ids: &[PaymentId]| shard.find_open_holds(ids, block, scope);
             let source = ParentSource { legacy_end_block, find_open_holds, actors };
             ReplicaEvent::IdsChecked(Box::new(check_ids(
@@ -108,7 +113,8 @@ impl Replica {
                 block,
                 scope,
             )))
-        })))
+        }));
+        Some(ReplicaTask { nonblocking_bytes, ..task })
     }
 
     pub fn create_entry_task(&mut self, context: &Context) -> Option<ReplicaTask> {
@@ -212,6 +218,6 @@ impl Replica {
 
     fn create_task(&mut self, work: Work) -> ReplicaTask {
         self.task_count += 1;
-        ReplicaTask { shard: self.id, work }
+        ReplicaTask { shard: self.id, work, nonblocking_bytes: None }
     }
 }

@@ -123,7 +123,6 @@ pub struct AccountListResponse {
 
 impl AccountListResponse {
     pub fn new(ids: &[AccountId], accounts: &[Option<Account>], block: BlockNumber) -> Self {
-        let missing = ids.iter().zip(accounts).filter(|(_, account)| account.is_none());
         Self {
             block: block.0,
             accounts: accounts
@@ -131,9 +130,58 @@ impl AccountListResponse {
                 .flatten()
                 .map(|found| AccountResponse::new(found, block))
                 .collect(),
-            missing: missing.map(|(id, _)| Decimal(id.0)).collect(),
+            missing: list_missing_ids(ids, accounts),
         }
     }
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct CurrentBalanceResponse {
+    /// The account's ID.
+    #[schema(value_type = String)]
+    pub id: Decimal<u64>,
+    #[schema(format = Int64)]
+    pub asset: u32,
+    /// Minor units. It includes `held`.
+    #[schema(value_type = String)]
+    pub balance: Decimal<i64>,
+    /// The sum of the remainders of the account's open holds.
+    #[schema(value_type = String)]
+    pub held: Decimal<u64>,
+    /// `balance - held`.
+    #[schema(value_type = String)]
+    pub available: Decimal<i64>,
+}
+
+/// The balances of several accounts as of one block.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct BalanceListResponse {
+    pub block: u64,
+    /// Of the accounts that exist, in request order.
+    pub balances: Vec<CurrentBalanceResponse>,
+    /// The requested IDs that have no account.
+    #[schema(value_type = Vec<String>)]
+    pub missing: Vec<Decimal<u64>>,
+}
+
+impl BalanceListResponse {
+    pub fn new(ids: &[AccountId], accounts: &[Option<Account>], block: BlockNumber) -> Self {
+        let create_balance = |account: &Account| CurrentBalanceResponse {
+            id: Decimal(account.id.0),
+            asset: account.asset.0,
+            balance: Decimal(account.balance),
+            held: Decimal(account.held),
+            available: Decimal(account.get_available()),
+        };
+        let mut balances = Vec::with_capacity(accounts.len());
+        balances.extend(accounts.iter().flatten().map(create_balance));
+        Self { block: block.0, balances, missing: list_missing_ids(ids, accounts) }
+    }
+}
+
+fn list_missing_ids(ids: &[AccountId], accounts: &[Option<Account>]) -> Vec<Decimal<u64>> {
+    let missing = ids.iter().zip(accounts).filter(|(_, account)| account.is_none());
+    missing.map(|(id, _)| Decimal(id.0)).collect()
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]

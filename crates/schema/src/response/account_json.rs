@@ -1,11 +1,12 @@
 //! Writes lists of accounts without `serde_json`, which scans each field name for escapes. The names
 //! are most of an account's 600 bytes.
 
-use super::{AccountListResponse, AccountResponse};
+use super::{AccountListResponse, AccountResponse, BalanceListResponse, CurrentBalanceResponse};
 use crate::Decimal;
 
 /// Exceeds an account with daily limits.
 const RESERVED_ACCOUNT_BYTES: usize = 768;
+const RESERVED_BALANCE_BYTES: usize = 128;
 
 trait JsonValue {
     fn append_json(&self, json: &mut Vec<u8>);
@@ -80,6 +81,8 @@ macro_rules! implement_object {
     };
 }
 
+implement_object!(BalanceListResponse: block balances missing);
+implement_object!(CurrentBalanceResponse: id asset balance held available);
 implement_object!(AccountListResponse: block accounts missing);
 implement_object!(AccountResponse:
     id asset balance block floor ceiling debit_cap_per_block credit_cap_per_block debits_frozen
@@ -89,12 +92,30 @@ implement_object!(AccountResponse:
     credit_count_this_day held available
 );
 
+fn encode_value(value: &impl JsonValue, reserved_bytes: usize) -> Vec<u8> {
+    let mut json = Vec::with_capacity(reserved_bytes);
+    value.append_json(&mut json);
+    json
+}
+
+impl AccountResponse {
+    /// Returns the same bytes as `serde_json::to_vec`.
+    pub fn encode_json(&self) -> Vec<u8> {
+        encode_value(self, RESERVED_ACCOUNT_BYTES)
+    }
+}
+
 impl AccountListResponse {
     /// Returns the same bytes as `serde_json::to_vec`.
     pub fn encode_json(&self) -> Vec<u8> {
-        let mut json = Vec::with_capacity((self.accounts.len() + 1) * RESERVED_ACCOUNT_BYTES);
-        self.append_json(&mut json);
-        json
+        encode_value(self, (self.accounts.len() + 1) * RESERVED_ACCOUNT_BYTES)
+    }
+}
+
+impl BalanceListResponse {
+    /// Returns the same bytes as `serde_json::to_vec`.
+    pub fn encode_json(&self) -> Vec<u8> {
+        encode_value(self, (self.balances.len() + 1) * RESERVED_BALANCE_BYTES)
     }
 }
 
@@ -128,6 +149,17 @@ mod tests {
             let list =
                 AccountListResponse::new(&ids[..length], &accounts[..length], BlockNumber(8));
             assert_eq!(list.encode_json(), serde_json::to_vec(&list).unwrap());
+            let balances =
+                BalanceListResponse::new(&ids[..length], &accounts[..length], BlockNumber(8));
+            assert_eq!(balances.encode_json(), serde_json::to_vec(&balances).unwrap());
+            let [list, balances] = [list.encode_json(), balances.encode_json()]
+                .map(|json| serde_json::from_slice::<serde_json::Value>(&json).unwrap());
+            assert_eq!(list["missing"], balances["missing"]);
+            for (index, balance) in balances["balances"].as_array().unwrap().iter().enumerate() {
+                for (name, value) in balance.as_object().unwrap() {
+                    assert_eq!(list["accounts"][index][name], *value);
+                }
+            }
         }
     }
 }

@@ -9,7 +9,10 @@ mod payment;
 mod result;
 mod settlement;
 
-pub use account::{AccountListResponse, AccountResponse, AssetResponse};
+pub use account::{
+    AccountListResponse, AccountResponse, AssetResponse, BalanceListResponse,
+    CurrentBalanceResponse,
+};
 pub use audit_event::AuditEventResponse;
 pub use entry::{BalanceResponse, EntryResponse};
 pub use lookup::PaymentLookupResponse;

@@ -176,7 +176,8 @@ impl Links {
     ) -> bool {
         let (now, interval) = (context.now, context.limits.heartbeat_interval);
         let times = self.followers.entry(MemberId(message.to)).or_default();
-        if message.msg_type == MessageType::MsgHeartbeat {
+        // A heartbeat with a context belongs to a leadership check, which waits for the response.
+        if message.msg_type == MessageType::MsgHeartbeat && message.context.is_empty() {
             // Members that are nearly due share this wake-up.
             if times.last_send.is_some_and(|time| now - time < interval / 2) {
                 return false;

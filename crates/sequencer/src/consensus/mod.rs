@@ -71,7 +71,9 @@ pub(crate) struct RaftMember {
     trailing_commit_index: TrailingIndex,
     election_timer: ElectionTimer,
     vote_rounds: VoteRounds,
-
+    /// The numbers of the newest leadership check, and of the newest that a majority has answered.
+    started_check_number: u64,
+    confirmed_check_number: u64,
     last_transfer_time: Option<MonotonicTime>,
     pub commit_timer: CommitTimer,
     /// Current only while this member leads.
@@ -127,7 +129,8 @@ impl RaftMember {
             trailing_commit_index: TrailingIndex::default(),
             election_timer: ElectionTimer::new(election_deadline),
             vote_rounds: VoteRounds::default(),
-
+            started_check_number: 0,
+            confirmed_check_number: 0,
             last_transfer_time: None,
             commit_timer: CommitTimer::default(),
             routes: Arc::default(),
@@ -173,7 +176,7 @@ impl RaftMember {
         self.election_timer.last_leader_contact
     }
 
-    fn is_leader(&self) -> bool {
+    pub fn is_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
 
@@ -221,6 +224,20 @@ impl RaftMember {
             ..RaftMessage::default()
         };
         self.node.raft.step(proposal).expect("a leader accepts proposals");
+    }
+
+    /// Sends heartbeats that a majority must answer in this term (Raft's ReadIndex), and returns the
+    /// check's number. Requires [`Self::get_leading_term`], and a committed entry of that term.
+    pub fn start_leadership_check(&mut self) -> u64 {
+        assert!(self.get_leading_term().is_some(), "only a leader may check its leadership");
+        self.started_check_number += 1;
+        self.node.read_index(self.started_check_number.to_le_bytes().into());
+        self.started_check_number
+    }
+
+    /// Returns whether this member still led at some time after it started that check.
+    pub fn is_leadership_confirmed(&self, check_number: u64) -> bool {
+        self.confirmed_check_number >= check_number
     }
 
     /// Starts a transfer if another voter has the whole log, so that the transfer is immediate.
@@ -368,7 +385,8 @@ impl RaftMember {
     fn poll_leader_timers(&mut self, context: &mut Context, has_log_failed: bool) {
         let membership = self.node.store().get_membership();
         if !self.is_voter() || !self.links.has_quorum(context, membership, has_log_failed) {
-            return self.step_down(context);
+            tracing::warn!("the sequencer's leader has lost its quorum, and steps down");
+            return self.step_down(context, |_| true);
         }
         self.election_timer.last_leader_contact = Some(context.now);
         self.links.poll_followers(context, &mut self.node);
@@ -405,11 +423,22 @@ impl RaftMember {
         }
     }
 
+    /// Before a clean stop. The other nodes of this row may be stopping too.
+    pub fn resign_leadership(&mut self, context: &Context) {
+        let Some(state) = self.get_applied_state() else { return };
+        let find_row = |node| state.config.find_node(node).map(|record| record.row);
+        let successors = state.membership.voters.iter().filter(|voter| {
+            find_row(voter.node) != find_row(context.node)
+                && self.links.is_responsive(context, voter.id)
+        });
+        let successors = Vec::from_iter(successors.map(|voter| voter.id));
+        self.step_down(context, |id| successors.contains(&id));
+    }
+
     /// The followers may still hear this leader, so it tells one of them to campaign at once.
-    fn step_down(&mut self, context: &Context) {
-        tracing::warn!("the sequencer's leader has lost its quorum, and steps down");
-        let successor =
-            self.list_other_voters().into_iter().max_by_key(|&id| self.get_matched_index(id));
+    fn step_down(&mut self, context: &Context, is_preferred: impl Fn(MemberId) -> bool) {
+        let voters = self.list_other_voters().into_iter();
+        let successor = voters.max_by_key(|&id| (is_preferred(id), self.get_matched_index(id)));
         if let Some(successor) = successor {
             self.node.raft.send_timeout_now(successor.0);
         }
@@ -494,6 +523,10 @@ impl RaftMember {
         let mut ready = self.node.ready();
         let has_changes = !ready.snapshot().is_empty() || !ready.entries().is_empty();
         self.store_changes(&mut ready, writes);
+        if let Some(state) = ready.read_states().last() {
+            let bytes = state.request_ctx[..].try_into().expect("the context is a check number");
+            self.confirmed_check_number = u64::from_le_bytes(bytes);
+        }
         let messages = ready.take_messages().into_iter().chain(ready.take_persisted_messages());
         let (acknowledgements, others): (Vec<_>, Vec<_>) =
             messages.partition(|message| message.msg_type == MessageType::MsgAppendResponse);

@@ -29,9 +29,11 @@ use self::witnesses::Witnesses;
 use crate::consensus::ClockSample;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::median::find_lower_median;
 use crate::membership::is_majority;
 use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
 use crate::state::{Ballot, LogPosition, State};
+use crate::vote_latency::VoteLatency;
 
 /// A loss declaration applies to one outage. It expires if that outage lasts this long.
 const LOSS_DECLARATION_LIFETIME: Duration = Duration::from_secs(3600);
@@ -89,6 +91,8 @@ struct Takeover {
 pub(crate) struct Recovery {
     /// With the time at which each was requested.
     statuses: BTreeMap<NodeId, (MonotonicTime, RecoveryStatus)>,
+    /// Of each other node's last probe.
+    round_trips: BTreeMap<NodeId, Duration>,
     lost_nodes: BTreeMap<NodeId, LossDeclaration>,
     prober: Prober,
     witnesses: Witnesses,
@@ -185,6 +189,9 @@ impl Recovery {
         }
         self.witnesses.record_status(from, &status, log_origin);
         self.statuses.insert(from, (request_time, status));
+        if from != context.node {
+            self.round_trips.insert(from, context.now - request_time);
+        }
     }
 
     pub fn handle_promise(&mut self, from: NodeId, promise: Promise) {
@@ -199,8 +206,14 @@ impl Recovery {
         genesis: &ClusterConfig,
         directory: &Directory,
     ) -> Option<RecoveredState> {
-        let (now, status_lifetime) =
-            (context.now, context.limits.recovery_timeout + get_full_round_delay(context));
+        let now = context.now;
+        // The median, so that a single slow node extends no timeout.
+        let round_trip = find_lower_median(self.round_trips.values().copied());
+        if !round_trip.is_zero() {
+            context.vote_latency = VoteLatency::from_probes(round_trip, &context.limits);
+        }
+        let status_lifetime = context.vote_latency.compute_status_lifetime(&context.limits)
+            + get_full_round_delay(context);
         self.statuses.retain(|_, (request_time, _)| now - *request_time < status_lifetime);
         self.lost_nodes.retain(|_, declaration| now < declaration.expiry_time);
         self.witnesses.advance_time(context);

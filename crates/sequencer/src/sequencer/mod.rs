@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote, LedgerState};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
-use mergeledger_protocol::flow::LoadReport;
+use mergeledger_protocol::flow::{ClusterLoad, LoadReport};
 use mergeledger_protocol::{cut::ReplicaReport, status::SequencerStatus};
 use mergeledger_storage::{Disk, StorageError};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId};
@@ -132,6 +132,11 @@ impl Sequencer {
         }
     }
 
+    /// `round_trip` is that to the most distant row. The leader weighs it against a slow node's delay.
+    pub fn set_max_round_trip(&mut self, round_trip: Duration) {
+        self.context.max_round_trip = round_trip;
+    }
+
     /// A node with a full disk counts as down when the leader places replicas and selects voters.
     pub fn set_disk_full(&mut self, is_disk_full: bool) {
         self.is_disk_full = is_disk_full;
@@ -199,6 +204,10 @@ impl Sequencer {
     /// Leaves the Raft group before a clean stop, and hands its attestation to one other voter.
     pub fn hand_over_vote(&mut self, now: MonotonicTime) {
         self.context.now = now;
+        if let Some(member) = self.voter.get_member_mut().filter(|member| member.is_leader()) {
+            member.resign_leadership(&self.context);
+            self.poll_consensus();
+        }
         let state = self.voter.get_member().and_then(RaftMember::get_applied_state);
         let mut candidates = state.map_or(Vec::new(), |state| state.membership.list_voter_nodes());
         candidates.retain(|&node| node != self.context.node);
@@ -302,9 +311,8 @@ impl Sequencer {
         }
     }
 
-    /// Returns the cost per second that this node may accept.
-    pub fn get_admission_limit(&self) -> u64 {
-        self.router.admission_limit.unwrap_or(self.context.limits.initial_admission_limit)
+    pub fn get_cluster_load(&self) -> ClusterLoad {
+        self.router.cluster_load
     }
 
     /// Returns the newest known nodes, sorted by ID. Available before the first update.
@@ -356,7 +364,8 @@ impl Sequencer {
     }
 
     fn is_active(&self) -> bool {
-        self.is_recent(self.get_last_activity_time())
+        let timeout = self.context.vote_latency.compute_activity_timeout(&self.context.limits);
+        self.get_last_activity_time().is_some_and(|time| self.context.now - time < timeout)
     }
 
     fn poll_roles(&mut self) {
@@ -400,13 +409,13 @@ impl Sequencer {
         let state = member.get_applied_state().expect("a leader has a state");
         self.follower.install_snapshot(&mut self.context, state);
         if self.follower.get_position() == Some(state.position) {
-            if leader.publish_commits(&mut self.context, &self.follower) {
+            if leader.publish_commits(&mut self.context, member, &self.follower) {
                 self.router.record_own_push(
                     self.context.now,
                     leader.get_leadership(),
                     leader.get_push_count(),
                 );
-                self.router.admission_limit = Some(leader.get_admission_limit());
+                self.router.cluster_load = leader.get_cluster_load();
                 self.router.routes = leader.get_routes().clone();
             }
             if leader.poll_waiting_barrier(&mut self.context) {
@@ -431,7 +440,7 @@ impl Sequencer {
                 leadership,
                 self.router.get_push_count(leadership),
                 state.clone(),
-                self.get_admission_limit(),
+                self.router.cluster_load,
                 self.router.routes.clone(),
             ));
             self.schedule_poll();

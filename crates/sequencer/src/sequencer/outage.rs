@@ -74,7 +74,7 @@ impl Sequencer {
 
     pub(super) fn poll_recovery(&mut self) {
         self.send_promise();
-        let timeout = self.context.limits.recovery_timeout;
+        let timeout = self.context.vote_latency.compute_activity_timeout(&self.context.limits);
         if self.get_last_activity_time().is_some_and(|t| !self.context.poll_deadline(t + timeout)) {
             // A group that has not published anything yet may still need the loss declarations.
             return self.recovery.stop_probing(self.has_feed());

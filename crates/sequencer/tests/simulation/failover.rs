@@ -297,7 +297,7 @@ fn clean_stop_stores_the_commit_of_the_last_cut() {
     }
 }
 
-fn check_progress_with_round_trip(round_trip_millis: u64) {
+fn check_progress_with_round_trip(round_trip_millis: u64, min_block_count: u64) {
     for node_count in [3, 5] {
         for seed in 0..10 {
             println!("{node_count} nodes, round trip of {round_trip_millis} ms, seed {seed}");
@@ -314,7 +314,7 @@ fn check_progress_with_round_trip(round_trip_millis: u64) {
             let block = cluster.checker.get_last_block();
             cluster.run_for(from_secs(10));
             let block_count = cluster.checker.get_last_block().0 - block.0;
-            assert!(block_count >= 45, "{block_count} of 50 blocks were cut");
+            assert!(block_count >= min_block_count, "{block_count} of 50 blocks were cut");
 
             cluster.crash_machine(cluster.get_leader());
             cluster.run_for(from_secs(1));
@@ -327,13 +327,13 @@ fn check_progress_with_round_trip(round_trip_millis: u64) {
 #[test]
 fn distant_voters_commit_after_a_restart_and_after_a_leader_failure() {
     for round_trip_millis in [160, 300, 360, 450, 800] {
-        check_progress_with_round_trip(round_trip_millis);
+        check_progress_with_round_trip(round_trip_millis, 45);
     }
 }
 
-/// forgery-4: probe responses expire after `recovery_timeout`.
+/// forgery-4. A block reaches the watermark after two round trips, so the cut window of 8 blocks permits
+/// 36 in 10 s. The measurement can miss part of one window.
 #[test]
-#[should_panic(expected = "waiting for the watermark to advance on every node")]
-fn known_bug_voters_do_not_recover_with_a_round_trip_of_1100_ms() {
-    check_progress_with_round_trip(1100);
+fn voters_recover_with_a_round_trip_of_1100_ms() {
+    check_progress_with_round_trip(1100, 32);
 }

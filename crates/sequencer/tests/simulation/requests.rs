@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use mergeledger_protocol::config::{AdminCommand, NodeRecord, TokenRecord};
+use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{AssetId, NodeId, Role};
 use proptest::prelude::*;
 
@@ -37,7 +38,7 @@ fn validates_commands_and_accepts_repetitions() {
         (create_token("wallet", 1), Some("has been revoked")),
         (create_token("wallet", 2), None),
         (AdminCommand::RevokeCertificate { name: "laptop".into() }, None),
-        (AdminCommand::AddNode(create_record(8, 3)), Some("row 3 is not below")),
+        (AdminCommand::AddNode(create_record(8, 3)), Some("row 3 is not one of the rows 0, 1, 2")),
         (AdminCommand::AddNode(create_record(1, 2)), Some("node 1 already exists")),
         (AdminCommand::AddNode(duplicate_address), Some("node 1 already exists")),
         (AdminCommand::RemoveNode(NodeId(8)), Some("not in the cluster")),
@@ -87,6 +88,44 @@ fn a_deposed_leader_answers_no_current_block_request() {
     assert!(cluster.current_blocks.is_empty());
     cluster.conditions.blocked_links.clear();
     cluster.wait_until("the answer", from_secs(1), |c| c.current_blocks.contains_key(&request));
+}
+
+#[test]
+fn current_block_requests_cause_no_write() {
+    let count_writes = |request_count| {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        cluster.run_for(from_secs(1));
+        cluster.reset_counters();
+        for index in 0..200 {
+            if index < request_count {
+                cluster.request_current_block(NodeId(index % 3));
+            }
+            cluster.run_for(from_millis(5));
+        }
+        assert_eq!(cluster.current_blocks.len(), request_count as usize);
+        cluster.machines.values().map(|machine| machine.write_count).max().unwrap()
+    };
+    let (idle_count, write_count) = (count_writes(0), count_writes(190));
+    assert!(write_count <= idle_count + 1, "{write_count} writes, and {idle_count} when idle");
+}
+
+#[test]
+fn a_voter_that_lost_its_disk_does_not_confirm_a_deposed_leader() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    let [emptied_voter, intact_voter] = [1, 2].map(|offset| NodeId((leader.0 + offset) % 3));
+    cluster.pause_process(leader);
+    cluster.isolate_node(leader);
+    cluster.run_for(from_secs(2));
+    cluster.crash_machine(emptied_voter);
+    cluster.replace_disk(emptied_voter, MemoryDisk::new(0));
+    cluster.conditions.blocked_links.clear();
+    cluster.isolate_node(intact_voter);
+    cluster.start_process(emptied_voter);
+    cluster.resume_process(leader);
+    cluster.request_current_block(leader);
+    cluster.run_for(from_secs(2));
+    assert!(cluster.current_blocks.is_empty());
 }
 
 #[test]

@@ -223,3 +223,18 @@ fn resumed_non_voter_does_not_invalidate_a_handover() {
         cluster.wait_for_progress(from_secs(8));
     }
 }
+
+#[test]
+fn stop_of_the_leaders_row_needs_no_election_timeout() {
+    for phase_millis in (0..200).step_by(20) {
+        let mut cluster = Cluster::launch(&create_genesis(6, 3, 12));
+        cluster.run_for(from_millis(1000 + phase_millis));
+        let leader = cluster.get_leader();
+        let row_nodes = [leader, NodeId((leader.0 + 3) % 6)];
+        cluster.reset_counters();
+        row_nodes.into_iter().for_each(|node| cluster.stop_machine(node));
+        cluster.run_for(from_secs(1));
+        let gap = cluster.get_longest_cut_gap(&row_nodes);
+        assert!(gap < from_millis(260), "a stop at {phase_millis} ms left a gap of {gap:?}");
+    }
+}

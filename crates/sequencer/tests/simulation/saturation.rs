@@ -34,7 +34,7 @@ fn cluster_recovers_after_all_voters_restart() {
 fn short_pause_of_the_leader_delays_cuts_by_little_more_than_the_pause() {
     const INTERVAL_MICROS: u64 = 200_000;
     let mut cluster = start_cluster();
-    for (phase_millis, max_gap_millis) in [(180, 450), (5, 500)] {
+    for phase_millis in [180, 5] {
         cluster.wait_for_progress(from_secs(1));
         let (leader, delay_micros) =
             (cluster.get_leader(), INTERVAL_MICROS - cluster.get_unix_micros() % INTERVAL_MICROS);
@@ -48,7 +48,7 @@ fn short_pause_of_the_leader_delays_cuts_by_little_more_than_the_pause() {
         println!(
             "a pause of 200 ms from {phase_millis} ms after a cut leaves a gap of {longest_gap:?}"
         );
-        assert!(longest_gap < from_millis(max_gap_millis));
+        assert!(longest_gap < from_millis(450));
     }
 }
 

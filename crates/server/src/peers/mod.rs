@@ -112,7 +112,7 @@ impl PeerLinks {
         let bulk_queue =
             if frame_bytes >= MIN_BULK_FRAME_BYTES { link.bulk.request_queue() } else { None };
         let queue = bulk_queue.unwrap_or(&link.frames);
-        let result = queue.push_measured_frame(frame_bytes, frame, has_priority, |_| None);
+        let result = queue.push_frame(frame_bytes, frame, has_priority, || None);
         self.dropped_frame_count += u64::from(result.is_err());
     }
 

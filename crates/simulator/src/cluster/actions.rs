@@ -39,6 +39,14 @@ impl Cluster {
         tracing::info!(?time, ?action);
     }
 
+    /// Puts the current nodes of each row, and the clients that prefer it, into a region of their own.
+    pub fn set_round_trips<const N: usize>(&mut self, round_trips_millis: [[u64; N]; N]) {
+        let distances = &mut self.environment.network.distances;
+        distances.round_trips =
+            round_trips_millis.map(|row| row.map(Duration::from_millis).into()).into();
+        distances.node_rows = self.records.values().map(|record| (record.id, record.row)).collect();
+    }
+
     /// Records the roles that the routes give `node`, which is about to fail.
     fn record_route_failure(&mut self, node: NodeId) {
         let Some(NodeStatus { routes, .. }) = self.get_status(node) else { return };

@@ -33,8 +33,13 @@ impl Cluster {
     }
 
     pub(super) fn get_lineage(&self) -> Lineage {
+        // With early cuts, a scenario can begin before the monitor's first sample of the ledger.
+        let find_current = || self.get_status(self.find_leader()?)?.sequencer.lineage;
         let status = self.monitor.find_newest_status();
-        status.and_then(|status| status.sequencer.lineage).expect("a ledger exists")
+        status
+            .and_then(|status| status.sequencer.lineage)
+            .or_else(find_current)
+            .expect("a ledger exists")
     }
 
     pub fn permit_ledger_end(&mut self) {

@@ -35,6 +35,8 @@ impl Cluster {
         let is_outdated = has_first_nodes && self.random.draw_bool(0.5);
         let config =
             if is_outdated { self.parameters.genesis.clone().into() } else { self.get_config() };
+        let client_row = options.preferred_row.map(|row| (self.clients.len(), row));
+        self.environment.network.distances.client_rows.extend(client_row);
         let core = ClientCore::new(config, Role::Admin, options, self.random.draw_u64());
         self.clients.push(SimulatedClient::new(self.clients.len(), core));
         self.clients.len() - 1

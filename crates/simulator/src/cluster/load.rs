@@ -6,14 +6,15 @@ use mergeledger_client::ClientOptions;
 use mergeledger_node::NodeLimits;
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::RulesVersion;
+use mergeledger_types::NodeId;
 
 use super::Cluster;
 use crate::environment::Event;
-use crate::load::{Caller, PaymentGenerator, Processors};
+use crate::load::{Caller, PaymentGenerator, Processors, Stalls};
 use crate::workload::MAIN_ASSET;
 use crate::{CallerOptions, CallerReport, ClusterParameters, Hardware, create_asset_command};
 
-const ROW_COUNT: u8 = 3;
+const DEFAULT_ROW_COUNT: u8 = 3;
 const SUBMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// Divided by the payment scale. One shard's part of a block rarely names a wallet twice.
 const WALLET_COUNT: u64 = 200_000;
@@ -33,6 +34,7 @@ pub struct LoadSimulation {
     pub cluster: Cluster,
     payment_scale: f64,
     processors: Processors,
+    stalls: Stalls,
     generator: PaymentGenerator,
     callers: Vec<Caller>,
 }
@@ -57,9 +59,21 @@ impl LoadSimulation {
         seed: u64,
         change_limits: impl FnOnce(&mut NodeLimits),
     ) -> Self {
-        let payment_scale = parameters.hardware.payment_scale;
-        let mut cluster_parameters = create_cluster_parameters(parameters);
+        let mut cluster_parameters = create_cluster_parameters(parameters, DEFAULT_ROW_COUNT);
         change_limits(&mut cluster_parameters.limits);
+        Self::start_cluster(parameters, cluster_parameters, seed)
+    }
+
+    pub fn with_row_count(parameters: &LoadParameters, seed: u64, row_count: u8) -> Self {
+        Self::start_cluster(parameters, create_cluster_parameters(parameters, row_count), seed)
+    }
+
+    fn start_cluster(
+        parameters: &LoadParameters,
+        cluster_parameters: ClusterParameters,
+        seed: u64,
+    ) -> Self {
+        let payment_scale = parameters.hardware.payment_scale;
         let mut cluster = Cluster::new(cluster_parameters, seed);
         cluster.wait_until_healthy();
         let client = cluster.add_client(ClientOptions::default());
@@ -76,18 +90,27 @@ impl LoadSimulation {
         }
         cluster.close_client(client);
         let processors = Processors::new(cluster.list_nodes(), &parameters.hardware);
-        Self { cluster, payment_scale, processors, generator, callers: Vec::new() }
+        Self {
+            cluster,
+            payment_scale,
+            processors,
+            stalls: Stalls::default(),
+            generator,
+            callers: Vec::new(),
+        }
     }
 
-    /// Adds a credential, whose clients prefer the rows in turn.
+    /// Adds a credential with its clients.
     pub fn add_caller(&mut self, options: &CallerOptions) {
+        let rows = 0..self.cluster.config.row_count;
         let add_client = |row| {
-            let options = ClientOptions { preferred_row: Some(row), ..ClientOptions::default() };
+            let preferred_row = options.preferred_row.or(Some(row));
+            let options = ClientOptions { preferred_row, ..ClientOptions::default() };
             let client = self.cluster.add_client(options);
             self.cluster.clients[client].credential = self.callers.len() + 1;
             client
         };
-        let clients = (0..ROW_COUNT).cycle().take(options.client_count).map(add_client).collect();
+        let clients = rows.cycle().take(options.client_count).map(add_client).collect();
         self.callers.push(Caller::new(
             options,
             clients,
@@ -108,9 +131,23 @@ impl LoadSimulation {
         self.callers[0].set_rate(rate);
     }
 
+    /// Replaces the node's entry of [`Hardware::slowdowns`].
+    pub fn set_slowdown(&mut self, node: NodeId, slowdown: f64) {
+        self.processors.set_slowdown(node, slowdown);
+    }
+
+    /// From now on, pauses `node` at random times, for `stalled_share` of the time.
+    pub fn add_stalls(&mut self, node: NodeId, stalled_share: f64) {
+        self.stalls.add_node(node, stalled_share);
+    }
+
     pub fn run_step(&mut self, duration: Duration) -> StepReport {
         let end_time = self.cluster.get_time() + duration;
         while self.cluster.get_time() < end_time {
+            let now = self.cluster.get_time();
+            for (node, action) in self.stalls.take_due_actions(now, &mut self.cluster.random) {
+                self.cluster.apply_to_node(node, action);
+            }
             let Cluster { clients, environment, .. } = &mut self.cluster;
             for caller in &mut self.callers {
                 caller.submit_due_batches(&mut self.generator, clients, environment);
@@ -159,18 +196,18 @@ impl LoadSimulation {
 fn count_setup_operations(cluster: &Cluster) -> usize {
     const LIMIT_PER_CREATION: f64 = 1024.0;
     let limit = cluster.parameters.limits.sequencer.initial_admission_limit as f64;
-    let row_size = (cluster.machines.len() / usize::from(ROW_COUNT)) as f64;
+    let row_size = (cluster.machines.len() / usize::from(cluster.config.row_count)) as f64;
     (limit * row_size * cluster.config.block_interval.as_secs_f64() / LIMIT_PER_CREATION).ceil()
         as usize
 }
 
-fn create_cluster_parameters(parameters: &LoadParameters) -> ClusterParameters {
+fn create_cluster_parameters(parameters: &LoadParameters, row_count: u8) -> ClusterParameters {
     let node_count = parameters.hardware.slowdowns.len() as u32;
     let mut cluster_parameters = ClusterParameters {
         limits: create_scaled_limits(parameters.hardware.payment_scale),
         // The minimum, since the cores supply the durations.
         max_job_micros: 10,
-        ..ClusterParameters::new(node_count, ROW_COUNT, parameters.shard_count, 0)
+        ..ClusterParameters::new(node_count, row_count, parameters.shard_count, 0)
     };
     cluster_parameters.genesis.block_interval = parameters.block_interval;
     cluster_parameters.genesis.rules[0].version = parameters.rules_version;

@@ -275,7 +275,9 @@ impl Cluster {
             };
             tracing::trace!(%to, copy_count, "{}", describe_frame(&frame));
             for bytes in std::iter::repeat_n(bytes, copy_count) {
-                let latency = queue_delay + environment.network.draw_latency();
+                let latency = queue_delay
+                    + environment.network.draw_latency()
+                    + environment.network.distances.get_peer_delay(from, to);
                 environment.scheduler.schedule_after(latency, Event::PeerFrame { from, to, bytes });
             }
         }

@@ -1,12 +1,14 @@
 //! Checks, when a move ends and its source deletes the shard, that a majority of the new placement
 //! has every confirmed block. It reads the disks, and trusts no report.
 
+mod rows;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use mergeledger_node::StoppedNode;
+use mergeledger_node::{NodeError, StoppedNode};
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_storage::MemoryObjectStore;
+use mergeledger_storage::{Disk, MemoryObjectStore};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use super::Cluster;
@@ -17,6 +19,8 @@ use crate::NodeAction;
 pub(super) struct MoveMonitor {
     /// For each shard with a leaving replica.
     switches: BTreeMap<ShardId, Switch>,
+    /// During a joint configuration of the rows.
+    row_change: Option<Switch>,
     /// Corruption stays latent, and a superseded process votes with another disk.
     unreliable_nodes: BTreeSet<NodeId>,
 }
@@ -37,7 +41,8 @@ impl MoveMonitor {
             | NodeAction::RestoreBackup
             | NodeAction::InstallForeignDisk
             | NodeAction::Destroy => {
-                self.switches.values_mut().for_each(|switch| _ = switch.replaced_disks.insert(node))
+                let switches = self.switches.values_mut().chain(&mut self.row_change);
+                switches.for_each(|switch| _ = switch.replaced_disks.insert(node))
             }
             _ => {}
         }
@@ -47,6 +52,7 @@ impl MoveMonitor {
 impl Cluster {
     /// `node` is the first that has `config`, which is about to replace `self.config`.
     pub(super) fn check_moves(&mut self, node: NodeId, config: &ClusterConfig) {
+        self.check_row_change(node, config);
         for shard in config.get_shard_count().iter_shards() {
             let (old, new) = (self.config.get_placement(shard), config.get_placement(shard));
             if old.leaving == new.leaving {
@@ -57,33 +63,59 @@ impl Cluster {
             {
                 let watermark = self.get_status(node).expect("the node is running").watermark;
                 let required_block = switch.block.max(watermark);
-                let has_blocks = |replica: &&NodeId| {
-                    self.moves.unreliable_nodes.contains(replica)
-                        || switch.replaced_disks.contains(replica)
-                        || self.find_stored_block(**replica, shard) >= Some(required_block)
-                };
+                let has_blocks =
+                    |it: &&NodeId| self.may_have_block(&switch, **it, shard, required_block);
                 let holders = Vec::from_iter(new.replicas.iter().filter(has_blocks));
+                // The target rows of a joint configuration get earlier blocks only before its end.
+                let rows = holders.iter().map(|&&holder| self.get_record(holder).row).collect();
+                let voting_rows = config.get_row_roles().voting;
                 assert!(
-                    holders.len() >= config.get_quorum_size(),
+                    (voting_rows & rows).len() * 2 > voting_rows.len(),
                     "early deletion: the move of shard {shard} has ended, but of {:?} only {holders:?} \
                      have all blocks through {required_block}",
                     new.replicas
                 );
             }
             if new.leaving.is_some() {
-                let other_nodes = self.machines.keys().filter(|&&other| other != node);
-                let statuses = other_nodes.filter_map(|&other| self.get_status(other));
-                let block = statuses.map(|status| status.last_cut_block).max().unwrap_or_default();
-                self.moves
-                    .switches
-                    .insert(shard, Switch { block, replaced_disks: BTreeSet::new() });
+                let switch = self.create_switch(node);
+                self.moves.switches.insert(shard, switch);
             }
         }
     }
 
-    /// Returns the last block that the node's synced writes reach without a gap.
+    /// Only `node` knows of the switch yet.
+    fn create_switch(&self, node: NodeId) -> Switch {
+        let other_nodes = self.machines.keys().filter(|&&other| other != node);
+        let statuses = other_nodes.filter_map(|&other| self.get_status(other));
+        let block = statuses.map(|status| status.last_cut_block).max().unwrap_or_default();
+        Switch { block, replaced_disks: BTreeSet::new() }
+    }
+
+    fn may_have_block(
+        &self,
+        switch: &Switch,
+        node: NodeId,
+        shard: ShardId,
+        block: BlockNumber,
+    ) -> bool {
+        self.moves.unreliable_nodes.contains(&node)
+            || switch.replaced_disks.contains(&node)
+            || self.find_stored_block(node, shard) >= Some(block)
+    }
+
+    /// Returns the last block that the node's synced writes reach without a gap. The shard in which
+    /// the node has diverged ends before that block.
     fn find_stored_block(&self, node: NodeId, shard: ShardId) -> Option<BlockNumber> {
         let disk = Arc::new(self.machines.get(&node)?.disk.create_synced_copy());
-        StoppedNode::open(disk, Arc::new(MemoryObjectStore::default())).ok()?.find_last_block(shard)
+        let open_node = || StoppedNode::open(disk.clone(), Arc::new(MemoryObjectStore::default()));
+        match open_node() {
+            Err(NodeError::Diverged { shard: diverged_shard, block: diverged_block }) => {
+                disk.remove_file("identity").expect("the copy has the file with the mark");
+                let block = open_node().ok()?.find_last_block(shard)?;
+                let is_intact = shard != diverged_shard || block < diverged_block;
+                Some(if is_intact { block } else { diverged_block.saturating_sub(1) })
+            }
+            result => result.ok()?.find_last_block(shard),
+        }
     }
 }

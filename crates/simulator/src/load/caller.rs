@@ -20,6 +20,8 @@ pub struct CallerOptions {
     /// Payments per second, over all clients.
     pub rate: f64,
     pub client_count: usize,
+    /// `None` lets the clients prefer the rows in turn.
+    pub preferred_row: Option<u8>,
     pub batch_size: usize,
     /// A client with this many payments in unfinished calls submits late, as the async client does.
     pub max_pending_count: usize,
@@ -28,13 +30,25 @@ pub struct CallerOptions {
 impl CallerOptions {
     pub fn new(mix: PaymentMix, rate: f64) -> Self {
         let max_pending_count = ClientOptions::default().max_pending_count;
-        Self { mix, rate, client_count: 6, batch_size: 1000, max_pending_count }
+        Self {
+            mix,
+            rate,
+            client_count: 6,
+            preferred_row: None,
+            batch_size: 1000,
+            max_pending_count,
+        }
     }
 
     /// The caller of `bench --greedy-profile`.
     pub fn create_greedy() -> Self {
         let (mix, rate, batch_size) = (PaymentMix::MaxLegs, f64::INFINITY, 100_000);
-        Self { mix, rate, client_count: 1, batch_size, max_pending_count: 8 * batch_size }
+        Self {
+            client_count: 1,
+            batch_size,
+            max_pending_count: 8 * batch_size,
+            ..Self::new(mix, rate)
+        }
     }
 }
 

@@ -47,7 +47,7 @@ impl Hardware {
 
 pub(crate) struct NodeCosts {
     payment_scale: f64,
-    slowdown: f64,
+    pub slowdown: f64,
     shards: BTreeMap<ShardId, ShardCosts>,
 }
 

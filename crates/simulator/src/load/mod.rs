@@ -7,7 +7,9 @@ mod cpu;
 mod payments;
 mod processors;
 mod report;
+mod stalls;
 
+pub(crate) use self::stalls::Stalls;
 pub(crate) use caller::Caller;
 pub use caller::CallerOptions;
 pub use costs::Hardware;

@@ -53,6 +53,10 @@ impl Processors {
         None
     }
 
+    pub fn set_slowdown(&mut self, node: NodeId, slowdown: f64) {
+        self.get_processor(node).costs.slowdown = slowdown;
+    }
+
     pub fn get_next_time(&self) -> Option<Duration> {
         self.finish_times.get_next_time()
     }

@@ -10,7 +10,8 @@ use mergeledger_protocol::config::{AdminCommand, TokenRecord};
 use mergeledger_simulator::{Cluster, NodeAction};
 use mergeledger_types::{BlockNumber, NodeId, Principal, Role};
 
-use crate::ledger::{ACCOUNTS, Ledger, run_scenario};
+use crate::ledger::both_settings::run_scenario;
+use crate::ledger::{ACCOUNTS, Ledger};
 
 const STALE_NODE: NodeId = NodeId(1);
 const OTHER_NODE: NodeId = NodeId(2);

@@ -9,7 +9,8 @@ use mergeledger_protocol::flow::PLAIN_PAYMENT_COST;
 use mergeledger_simulator::{Action, Call, ClusterParameters, NORMAL_LATENCY, NodeAction};
 use mergeledger_types::NodeId;
 
-use crate::ledger::{Ledger, create_leg, run_custom_scenario};
+use crate::ledger::both_settings::run_custom_scenario;
+use crate::ledger::{Ledger, create_leg};
 
 /// 8,000 payments per second, so a block interval holds several times a client's smallest credit.
 const PAYMENTS_PER_CALL: usize = 400;

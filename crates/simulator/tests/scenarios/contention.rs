@@ -6,9 +6,8 @@ use mergeledger_simulator::{Call, ClusterParameters};
 use mergeledger_types::RefusalReason::{AccountFrozen, DebitCapExceeded, InsufficientFunds};
 use mergeledger_types::{Body, LimitsPatch};
 
-use crate::ledger::{
-    ACCOUNTS, OPENING_BALANCE, create_leg, get_reason, run_custom_scenario, run_scenario,
-};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{ACCOUNTS, OPENING_BALANCE, create_leg, get_reason};
 
 #[test]
 fn five_hundred_debits_over_sixteen_machines_spend_exactly_the_balance() {

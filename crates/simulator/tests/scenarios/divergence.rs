@@ -10,9 +10,8 @@ use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_simulator::{Call, ClusterParameters, Miscomputation, NodeAction};
 use mergeledger_types::{BlockNumber, NodeId, Operation, ShardId};
 
-use crate::ledger::{
-    Ledger, OPENING_BALANCE, assert_scenario_fails, create_leg, run_custom_scenario, run_scenario,
-};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{Ledger, OPENING_BALANCE, assert_scenario_fails, create_leg, timer_cuts};
 use crate::routes::set_job_delay;
 
 pub const WRONG_REFERENCE: NodeAction = NodeAction::Miscompute(Some(Miscomputation::Reference));
@@ -275,7 +274,7 @@ fn outcome_is_invisible_until_a_second_replica_has_computed_it() {
 /// Node 3 fails `outage_duration` before node 2 diverges. Only nodes 5 and 6 execute shard 5, and both
 /// need the rounds of node 2.
 fn check_rows_with_a_common_sender(outage_duration: Duration) {
-    run_scenario(6, |ledger| {
+    timer_cuts::run_scenario(6, |ledger| {
         ledger.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
         ledger.run_load(outage_duration);
         ledger.cluster.wait_for_all_calls();

@@ -7,7 +7,8 @@ use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{Action, Call, ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
-use crate::ledger::{OPENING_BALANCE, run_custom_scenario, run_scenario};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{OPENING_BALANCE, timer_cuts};
 
 #[test]
 fn id_repeated_in_a_batch_and_on_three_nodes_is_applied_once() {
@@ -69,7 +70,7 @@ fn id_resent_after_every_replica_has_moved_returns_its_first_outcome() {
 
 #[test]
 fn dropped_reply_gives_unknown_and_a_resend_returns_the_commit() {
-    run_scenario(3, |ledger| {
+    timer_cuts::run_scenario(3, |ledger| {
         let payment = ledger.create_payment();
         let client = ledger.add_client(0, Duration::from_secs(2));
         // The first call opens the connections, so that the second is sent without delay.

@@ -11,7 +11,8 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::{BlockNumber, ClusterId, NodeId};
 
-use crate::ledger::{Ledger, run_custom_scenario};
+use crate::ledger::Ledger;
+use crate::ledger::both_settings::run_custom_scenario;
 
 const STOP_ARCHIVE: Action = Action::Archive(ArchiveAction::SetErrorRate(1.0));
 const TIMEOUT: Duration = Duration::from_secs(60);

@@ -333,7 +333,7 @@ fn slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause() {
     }
 }
 
-/// sweep-4
+/// sweep-4. The follower needs a snapshot, so no second executor exists until it has one.
 #[test]
 #[should_panic(expected = "a payment took")]
 fn known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_a_long_pause() {

@@ -10,7 +10,8 @@ use mergeledger_simulator::{Action, ClusterParameters, NodeAction, list_partitio
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{BlockNumber, NodeId};
 
-use crate::ledger::{Ledger, assert_scenario_fails, run_custom_scenario};
+use crate::ledger::both_settings::run_custom_scenario;
+use crate::ledger::{Ledger, assert_scenario_fails, timer_cuts};
 
 const FOREIGN_NODE: NodeId = NodeId(2);
 const CORRECT_NODE: NodeId = NodeId(1);
@@ -163,21 +164,34 @@ fn unlinked_copy_that_is_applied_stops_a_correct_node() {
     });
 }
 
+/// Returns the number of snapshots that the emptied node has discarded.
+fn copy_beside_foreign_source(ledger: &mut Ledger) -> u64 {
+    let source = [CORRECT_NODE, FOREIGN_NODE][ledger.seed as usize % 2];
+    ledger.cluster.apply_to_node(source, NodeAction::SaveForeignDisk { block_count: 50 });
+    ledger.run_load(Duration::from_secs(8));
+    ledger.cluster.apply_to_node(source, NodeAction::ServeForeignSnapshots);
+    ledger.cluster.apply_to_node(COPYING_NODE, NodeAction::EmptyDisk);
+    ledger.cluster.apply_to_node(COPYING_NODE, NodeAction::Start);
+    ledger.cluster.wait_until_healthy();
+    ledger.cluster.get_status(COPYING_NODE).unwrap().counters.digest_tie_count
+}
+
 #[test]
 fn wrong_snapshot_is_discarded_and_the_other_sibling_is_asked() {
     let discard_count = AtomicU64::new(0);
-    run_custom_scenario(create_short_log_parameters, |ledger| {
-        let source = [CORRECT_NODE, FOREIGN_NODE][ledger.seed as usize % 2];
-        ledger.cluster.apply_to_node(source, NodeAction::SaveForeignDisk { block_count: 50 });
-        ledger.run_load(Duration::from_secs(8));
-        ledger.cluster.apply_to_node(source, NodeAction::ServeForeignSnapshots);
-        ledger.cluster.apply_to_node(COPYING_NODE, NodeAction::EmptyDisk);
-        ledger.cluster.apply_to_node(COPYING_NODE, NodeAction::Start);
-        ledger.cluster.wait_until_healthy();
-        let counters = ledger.cluster.get_status(COPYING_NODE).unwrap().counters;
-        discard_count.fetch_add(counters.digest_tie_count, Ordering::Relaxed);
+    timer_cuts::run_custom_scenario(create_short_log_parameters, |ledger| {
+        discard_count.fetch_add(copy_beside_foreign_source(ledger), Ordering::Relaxed);
     });
     assert!(discard_count.into_inner() > 0, "no seed has copied the wrong snapshot");
+}
+
+/// snapshots-1
+#[test]
+#[should_panic(expected = "waiting until every node has recovered")]
+fn known_bug_stale_snapshot_is_replaced_by_that_of_the_other_sibling() {
+    let mut parameters = create_short_log_parameters(1);
+    parameters.set_min_block_interval(Duration::from_millis(20));
+    copy_beside_foreign_source(&mut Ledger::new(parameters, 1));
 }
 
 /// No foreign block is at or below the watermark, so the node would match the committed digest.

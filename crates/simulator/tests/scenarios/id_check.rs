@@ -9,8 +9,9 @@ use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_simulator::{Action, Call, ClusterParameters, NORMAL_LATENCY, NodeAction};
 use mergeledger_types::{NodeId, Operation, Outcome, PaymentId, RefusalReason};
 
+use crate::ledger::both_settings::run_custom_scenario;
 use crate::ledger::{
-    Ledger, OPENING_BALANCE, assert_scenario_fails, create_leg, get_reason, run_custom_scenario,
+    Ledger, OPENING_BALANCE, assert_scenario_fails, create_leg, get_reason, timer_cuts,
 };
 
 const WRITER: NodeId = NodeId(1);
@@ -132,7 +133,7 @@ fn delay_entry_past_the_id_window(ledger: &mut Ledger) -> bool {
 #[test]
 fn delayed_entry_of_a_writer_without_separate_voters_commits_once() {
     let skip_count = AtomicU32::new(0);
-    run_custom_scenario(create_parameters, |ledger| {
+    timer_cuts::run_custom_scenario(create_parameters, |ledger| {
         skip_count.fetch_add(delay_entry_past_the_id_window(ledger).into(), Ordering::Relaxed);
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
     });
@@ -141,7 +142,7 @@ fn delayed_entry_of_a_writer_without_separate_voters_commits_once() {
 
 #[test]
 fn skipped_entry_is_checked_and_appended_again() {
-    run_custom_scenario(create_separate_voter_parameters, |ledger| {
+    timer_cuts::run_custom_scenario(create_separate_voter_parameters, |ledger| {
         assert!(delay_entry_past_the_id_window(ledger));
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
     });

@@ -7,7 +7,8 @@ use mergeledger_protocol::status::NodeStatus;
 use mergeledger_simulator::{Call, NORMAL_LATENCY, NodeAction};
 use mergeledger_types::{Body, Expiry, Hold, NodeId};
 
-use crate::ledger::{ACCOUNTS, ASSET, Ledger, run_scenario};
+use crate::ledger::both_settings::run_scenario;
+use crate::ledger::{ACCOUNTS, ASSET, Ledger};
 
 #[test]
 fn idle_cluster_finishes_blocks_without_rounds_and_answers_the_next_payment_in_time() {

@@ -8,7 +8,8 @@ use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_simulator::{Action, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction};
 use mergeledger_types::NodeId;
 
-use crate::ledger::{Ledger, run_custom_scenario, run_scenario};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{Ledger, timer_cuts};
 
 #[test]
 fn idle_node_without_a_majority_rejects_the_first_batch() {
@@ -26,7 +27,7 @@ fn idle_node_whose_majority_needs_a_stalled_disk_rejects_the_first_batch() {
 
 #[test]
 fn idle_node_reports_a_recent_lag_after_a_late_probe() {
-    run_scenario(3, |Ledger { cluster, .. }| {
+    timer_cuts::run_scenario(3, |Ledger { cluster, .. }| {
         let leader = cluster.find_leader().unwrap();
         let (node, sibling) = (NodeId(leader.0 % 3 + 1), NodeId((leader.0 + 1) % 3 + 1));
         cluster.run_for(Duration::from_secs(5));

@@ -1,11 +1,8 @@
 //! Open bugs, as expected failures. `journal/` describes each.
 
-use std::time::Duration;
+use mergeledger_simulator::Call;
 
-use mergeledger_simulator::{Call, ClusterParameters, NodeAction};
-use mergeledger_types::NodeId;
-
-use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, create_leg, run_custom_scenario};
+use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, create_leg};
 use crate::overload::check_latency_of_many_callers;
 
 /// known-19
@@ -13,29 +10,6 @@ use crate::overload::check_latency_of_many_callers;
 #[should_panic(expected = "many callers wait")]
 fn known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops() {
     check_latency_of_many_callers(4.0);
-}
-
-/// rounds-2. Nodes 1 and 5 are in different rows and share no shard.
-#[test]
-#[should_panic(expected = "rounds-2: the median latency is")]
-fn known_bug_failed_nodes_in_two_rows_keep_the_latency_of_contended_payments() {
-    let create_parameters = |seed| ClusterParameters {
-        max_latency: Duration::from_millis(20),
-        ..ClusterParameters::new(6, 3, 6, seed)
-    };
-    run_custom_scenario(create_parameters, |ledger| {
-        for node in [1, 5].map(NodeId) {
-            ledger.cluster.apply_to_node(node, NodeAction::Kill);
-            ledger.run_load(Duration::from_secs(8));
-        }
-        let first_call = ledger.cluster.get_calls().len();
-        (0..20).for_each(|_| run_contended_block(ledger));
-        let latency = ledger.measure_median_latency(first_call);
-        assert!(
-            latency < Duration::from_millis(600),
-            "rounds-2: the median latency is {latency:?}"
-        );
-    });
 }
 
 /// The debits of each account exceed its balance, so their block needs several rounds.

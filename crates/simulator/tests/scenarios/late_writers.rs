@@ -6,7 +6,7 @@ use mergeledger_node::Lane;
 use mergeledger_simulator::{Action, ClusterParameters, MAX_OUTAGE_LATENCY, NodeAction};
 
 use crate::idle_nodes::block_links_to_two_siblings;
-use crate::ledger::run_custom_scenario;
+use crate::ledger::both_settings::run_custom_scenario;
 
 const SLOW_LOG: NodeAction = NodeAction::SetLaneDelay(Lane::Log, Duration::from_millis(60));
 

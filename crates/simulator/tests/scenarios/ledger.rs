@@ -40,6 +40,11 @@ pub fn run_custom_scenario(
     assert_eq!(list_failure_messages(create_parameters, scenario), [""; 0]);
 }
 
+/// For a scenario whose steps or limits assume one block per `block_interval`. See `journal/early-cuts.md`.
+pub mod timer_cuts {
+    pub use super::{run_custom_scenario, run_scenario};
+}
+
 /// Like the functions above, but each seed runs both without and with early cuts.
 pub mod both_settings {
     use super::*;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_simulator::{ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
-use crate::ledger::run_custom_scenario;
+use crate::ledger::both_settings::run_custom_scenario;
 
 /// The effects of one empty block of 60 shards exceed `max_log_queue_bytes`.
 fn create_parameters(seed: u64) -> ClusterParameters {

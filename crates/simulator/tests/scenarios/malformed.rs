@@ -1,11 +1,13 @@
 //! No request of a client stops a node or changes the ledger by being malformed.
 
 use mergeledger_protocol::client::{
-    BlockSelector, MAX_READ_KEY_COUNT, Query, Rejection, Request, Response,
+    BlockSelector, MAX_READ_KEY_COUNT, OperationResult, Query, Rejection, Request, Response,
 };
+use mergeledger_simulator::ClusterParameters;
 use mergeledger_types::{AccountId, BlockNumber, NodeId, PaymentId, ShardId};
 
-use crate::ledger::{ACCOUNTS, OPENING_BALANCE, run_scenario};
+use crate::ledger::both_settings::run_scenario;
+use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, create_leg};
 
 #[test]
 fn queries_with_extreme_arguments_are_answered_or_rejected() {
@@ -54,6 +56,29 @@ fn truncated_or_extended_batch_is_rejected() {
         }
         assert_eq!(ledger.read_balance(0), OPENING_BALANCE);
     });
+}
+
+#[test]
+fn invalid_batch_affects_no_other_batch_of_its_id_check() {
+    // The history lacks these payments, so the run cannot be verified.
+    let mut ledger = Ledger::new(ClusterParameters::new(3, 3, 6, 0), 0);
+    let shard_count = ledger.cluster.get_config().get_shard_count();
+    let mut payments = std::iter::repeat_with(|| ledger.create_payment())
+        .filter(|payment| shard_count.get_payment_shard(payment.id) == ShardId(0));
+    let [repeat, first, mut invalid, last] = [(); 4].map(|()| payments.next().unwrap());
+    invalid.body = create_leg(0, 0, 1).into();
+    let outcome = ledger.commit_operation(&repeat);
+    let requests = [first, invalid, repeat, last]
+        .map(|payment| (NodeId(1), ledger.create_submit_request(payment)));
+    let responses = ledger.cluster.send_requests(requests.into());
+    let get_exceptions = |index: usize| match &responses[index] {
+        Some(Response::Executed { exceptions, .. }) => exceptions.clone(),
+        other => panic!("response {index} is {other:?}"),
+    };
+    assert!(matches!(responses[1], Some(Response::Rejected(Rejection::Invalid(_)))));
+    let replay = vec![(0, OperationResult::Replayed(outcome))];
+    assert_eq!([0, 2, 3].map(get_exceptions), [vec![], replay, vec![]]);
+    assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 3);
 }
 
 #[test]

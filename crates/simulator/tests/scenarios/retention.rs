@@ -8,7 +8,8 @@ use mergeledger_simulator::{Action, Call, Cluster, ClusterParameters, NodeAction
 use mergeledger_storage::{Disk, Log, LogOptions};
 use mergeledger_types::{AccountId, Body, Limits, NodeId};
 
-use crate::ledger::{ASSET, Ledger, run_custom_scenario};
+use crate::ledger::both_settings::run_custom_scenario;
+use crate::ledger::{ASSET, Ledger, timer_cuts};
 
 const WRITER: NodeId = NodeId(1);
 const SIBLINGS: [NodeId; 2] = [NodeId(2), NodeId(3)];
@@ -136,7 +137,7 @@ fn full_disk_recycles_its_retained_log_without_a_further_checkpoint() {
         },
         ..create_parameters(seed)
     };
-    run_custom_scenario(create_retaining_parameters, |ledger| {
+    timer_cuts::run_custom_scenario(create_retaining_parameters, |ledger| {
         // Near the end of a checkpoint interval, the log covers almost two of them.
         ledger.run_load(Duration::from_secs(14) - ledger.cluster.get_time());
         let segment_count = list_log_segments(&ledger.cluster, WRITER).len();
@@ -213,13 +214,13 @@ fn snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow() {
     const NODE: NodeId = NodeId(3);
     let mut ledger = create_ledger_with_accounts(Duration::from_millis(200), 20);
     ledger.run_load(Duration::from_secs(6));
-    ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(55)));
+    ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(250)));
     ledger.cluster.apply_to_node(NODE, NodeAction::EmptyDisk);
     ledger.run_load(Duration::from_secs(2));
     ledger.cluster.apply_to_node(NODE, NodeAction::Start);
-    // The snapshot has 24 MiB, and the minimum rate is 4 MiB/s.
-    for expected_count in [0, 1] {
-        ledger.run_load(Duration::from_secs(5));
+    // The snapshot has 24 MiB, and the minimum rate is one chunk of 1 MiB per 200 ms.
+    for (seconds, expected_count) in [(4, 0), (6, 1)] {
+        ledger.run_load(Duration::from_secs(seconds));
         let counters = ledger.cluster.get_status(NODE).unwrap().counters;
         assert_eq!(counters.installed_snapshot_count, expected_count);
     }

@@ -9,7 +9,8 @@ use mergeledger_simulator::{Call, Cluster, ClusterParameters, NORMAL_LATENCY, No
 use mergeledger_storage::Disk;
 use mergeledger_types::{BlockNumber, NodeId, Operation, PaymentId, ShardId};
 
-use crate::ledger::{Ledger, assert_scenario_fails, run_custom_scenario};
+use crate::ledger::both_settings::run_custom_scenario;
+use crate::ledger::{Ledger, assert_scenario_fails};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const LAST_SHARD: ShardId = ShardId(5);

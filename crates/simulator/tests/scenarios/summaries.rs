@@ -4,7 +4,8 @@ use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Respon
 use mergeledger_simulator::ClusterParameters;
 use mergeledger_types::{AccountId, BlockNumber, Body, Limits, NodeId, ShardId};
 
-use crate::ledger::{ACCOUNTS, ASSET, OPENING_BALANCE, run_custom_scenario};
+use crate::ledger::both_settings::run_custom_scenario;
+use crate::ledger::{ACCOUNTS, ASSET, OPENING_BALANCE};
 
 #[test]
 fn summary_releases_the_ledger_for_a_later_read() {

@@ -7,7 +7,8 @@ use mergeledger_node::{Lane, MAX_ARCHIVE_READ_JOB_COUNT};
 use mergeledger_simulator::{Action, ArchiveAction, Call, ClusterParameters, NodeAction};
 use mergeledger_types::{NodeId, Operation};
 
-use crate::ledger::{ACCOUNTS, run_custom_scenario, run_scenario};
+use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
+use crate::ledger::{ACCOUNTS, timer_cuts};
 use crate::local_deletion::{create_deleted_payments, create_deletion_parameters, create_payments};
 
 #[test]
@@ -86,7 +87,7 @@ fn replica_that_catches_up_avoids_a_slow_sibling() {
         (parameters.limits.catch_up_bytes, parameters.limits.retained_log_bytes) = (2, 1 << 30);
         parameters
     };
-    run_custom_scenario(create_parameters, |ledger| {
+    timer_cuts::run_custom_scenario(create_parameters, |ledger| {
         ledger.cluster.apply_to_node(NODE, NodeAction::Kill);
         ledger.run_load(Duration::from_secs(10));
         let action = NodeAction::SetLaneDelay(Lane::Transfer, Duration::from_millis(400));

@@ -62,6 +62,10 @@ impl EncodedBlock {
         Ok(())
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.body.len() + size_of_val(&self.header.pages[..])
+    }
+
     /// The body must have been verified, or have been encoded by this process.
     pub fn get_section(&self, extent: Extent) -> &[u8] {
         &self.body[extent.offset as usize..extent.get_end() as usize]
@@ -214,9 +218,8 @@ impl MemoryBlock {
 
     pub fn get_memory_bytes(&self) -> usize {
         let Self { encoded, outliers, outlier_filter, .. } = self;
-        size_of::<Self>()
-            + encoded.body.len()
-            + size_of_val(&encoded.header.pages[..])
+        size_of::<Self>() - size_of::<EncodedBlock>()
+            + encoded.get_memory_bytes()
             + size_of_val(&outliers[..])
             + outlier_filter.len()
     }

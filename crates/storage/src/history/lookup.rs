@@ -9,11 +9,11 @@
 use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::prefetch::prefetch_value;
+use mergeledger_types::prefetch::{prefetch_lines, prefetch_value};
 use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
 
 use super::archive::ArchiveSearch;
-use super::block::{BlockHeader, MemoryBlock, count_blocks_through};
+use super::block::{BlockHeader, EncodedBlock, MemoryBlock, count_blocks_through};
 use super::candidates::{Candidate, CandidateList, group_by_block};
 use super::container::{Extent, iter_prefetched};
 use super::files::{BlockRange, ShardFiles};
@@ -22,7 +22,7 @@ use super::key::{KeyRange, get_id_key};
 use super::page::{PAGE_OPERATION_COUNT, Page, RowFormat};
 use super::part::{Part, StoredBlock, find_stored_block};
 use super::query::{Query, QueryList};
-use super::screening::Screening;
+use super::screening::{MAX_CANDIDATE_COUNT, Screening};
 use super::segment::SegmentReader;
 use super::state::View;
 use super::window_index::QueryOrigin;
@@ -48,7 +48,7 @@ impl MemoryLookup {
         mut stored: Vec<(u32, StoredOperation)>,
         mut unsearched_positions: Vec<u32>,
     ) -> Self {
-        stored.sort_by_key(|(position, record)| (*position, record.operation.id));
+        stored.sort_by_cached_key(|(position, record)| (*position, record.operation.id));
         // Each list may have searched the same page by row, and a replaced object repeats pages.
         stored.dedup();
         unsearched_positions.retain(|position| {
@@ -69,7 +69,7 @@ pub(super) fn find_operations(
     let mut archive_search = ArchiveSearch::new(&view.catalog, &blocks)?;
     let (mut search, mut resolver) =
         (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids));
-    let mut lists = search.search_memory_blocks(&mut resolver);
+    let mut lists = search.search_memory(&mut resolver, usize::MAX);
     // A run without its filters costs a read for each ID, which a hit in a later run saves.
     let runs = view.runs.as_slice();
     let unfiltered_count = runs.iter().take_while(|run| !run.has_memory_for_filters()).count();
@@ -104,7 +104,7 @@ pub(super) fn find_unreadable_positions(
     };
     let (mut search, mut resolver) =
         (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids));
-    for mut list in search.search_memory_blocks(&mut resolver) {
+    for mut list in search.search_memory(&mut resolver, usize::MAX) {
         let result = search.search_segments(&mut list);
         if result.and_then(|()| search.search_index(&view.runs, &list)).is_err() {
             return list_positions(search.last_read_range);
@@ -145,9 +145,9 @@ pub(super) fn find_operations_in_memory(
     blocks: RangeInclusive<BlockNumber>,
 ) -> MemoryLookup {
     let mut resolver = CandidateResolver::new(ids);
-    let lists =
-        CandidateSearch::new(files, view, blocks.clone()).search_memory_blocks(&mut resolver);
-    let mut screening = Screening::new(files, blocks, resolver);
+    let mut search = CandidateSearch::new(files, view, blocks);
+    let lists = search.search_memory(&mut resolver, MAX_CANDIDATE_COUNT);
+    let mut screening = Screening::new(files, search.blocks, resolver);
     lists.into_iter().for_each(|list| screening.screen_flushed_blocks(view, list));
     let (resolver, mut positions) = screening.into_results(ids);
     positions.sort_unstable();
@@ -176,6 +176,7 @@ pub(super) fn find_block_time(
 struct CandidateSearch<'a> {
     files: &'a ShardFiles,
     view: &'a View,
+    /// The search of the retained blocks removes them from its end.
     blocks: RangeInclusive<BlockNumber>,
     /// Those within `blocks`.
     memory_blocks: &'a [Arc<MemoryBlock>],
@@ -234,19 +235,63 @@ impl<'a> CandidateSearch<'a> {
         Ok(())
     }
 
-    /// Gives its hits to `resolver`. Returns the non-empty lists of the IDs for which flushed blocks
+    /// Searches the memory blocks, and the retained ones if they have at most `max_candidate_count`
+    /// candidates. Gives its hits to `resolver`. Returns the non-empty lists of the IDs for which files
     /// remain to be searched.
-    fn search_memory_blocks(&mut self, resolver: &mut CandidateResolver) -> Vec<QueryList> {
-        let ids = resolver.ids;
+    fn search_memory(
+        &mut self,
+        resolver: &mut CandidateResolver,
+        max_candidate_count: usize,
+    ) -> Vec<QueryList> {
+        let (ids, blocks) = (resolver.ids, self.memory_blocks);
         let lists = QueryList::split_ids(ids, self.compute_key_range(ids.len()));
         let mut lists = Vec::from_iter(lists.into_iter().filter(|it| !it.get_queries().is_empty()));
         lists.iter().for_each(|list| self.probe_memory_blocks(list));
-        resolver.resolve_in_memory(self.memory_blocks, &self.take_candidates());
+        let get_block = |block| {
+            let found = blocks[..count_blocks_through(blocks, block)].last();
+            &found
+                .filter(|it| it.get_block() == block)
+                .expect("a candidate's block is not empty")
+                .encoded
+        };
+        let result = resolver.resolve_in_memory(&self.take_candidates(), get_block, false);
+        result.expect("a page in memory is well-formed");
         if *self.blocks.start() > self.view.segments.get_last_block() {
             return Vec::new();
         }
         resolver.remove_found_queries(&mut lists);
+        if let Some(first_block) =
+            self.search_retained_blocks(&lists, resolver, max_candidate_count)
+        {
+            self.blocks = *self.blocks.start()..=first_block.saturating_sub(1);
+            if self.blocks.is_empty() {
+                return Vec::new();
+            }
+            resolver.remove_found_queries(&mut lists);
+        }
         lists
+    }
+
+    /// Returns a block from which on `resolver` has all hits of flushed blocks. Otherwise it adds none.
+    fn search_retained_blocks(
+        &mut self,
+        lists: &[QueryList],
+        resolver: &mut CandidateResolver,
+        max_candidate_count: usize,
+    ) -> Option<BlockNumber> {
+        let View { retained, segments, catalog, .. } = self.view;
+        let range = retained.find_range().filter(|it| it.last == segments.get_last_block())?;
+        // The archive alone decides about locally deleted blocks.
+        let first_block = range.first.max(catalog.get_last_block() + 1).max(*self.blocks.start());
+        let blocks = Some(first_block..=*self.blocks.end()).filter(|it| !it.is_empty())?;
+        let is_complete = (lists.iter()).all(|list| {
+            retained.collect_candidates(list.get_queries(), &blocks, &mut self.candidates)
+        });
+        let (candidates, hit_count) = (self.take_candidates(), resolver.hits.len());
+        (is_complete && candidates.len() <= max_candidate_count).then_some(())?;
+        // These bytes may have been in memory for a long time, so they are verified like a file's.
+        let result = resolver.resolve_in_memory(&candidates, |it| retained.get_block(it), true);
+        result.inspect_err(|_| resolver.hits.truncate(hit_count)).ok().map(|()| first_block)
     }
 
     fn probe_memory_blocks(&mut self, list: &QueryList) {
@@ -401,24 +446,35 @@ impl<'a> CandidateResolver<'a> {
         })
     }
 
-    fn resolve_in_memory(&mut self, blocks: &[Arc<MemoryBlock>], candidates: &[Candidate]) {
+    fn resolve_in_memory<'b>(
+        &mut self,
+        candidates: &[Candidate],
+        get_block: impl Fn(BlockNumber) -> &'b EncodedBlock,
+        verifies_pages: bool,
+    ) -> Result<(), DecodeError> {
+        let groups = Vec::from_iter(group_by_block(candidates).map(|group| {
+            let encoded = get_block(group[0].block);
+            prefetch_lines(&encoded.header);
+            (encoded, group)
+        }));
         let mut pages = Vec::with_capacity(candidates.len());
-        for group in group_by_block(candidates) {
-            let block = blocks[..count_blocks_through(blocks, group[0].block)].last();
-            let block = block.filter(|block| block.get_block() == group[0].block);
-            let encoded = &block.expect("a candidate's block is not empty").encoded;
+        for (encoded, group) in groups {
             for (page_index, group) in group_by_page(&encoded.header, group) {
                 prefetch_value(&encoded.header.pages[page_index]);
                 pages.push((encoded, page_index, group));
             }
         }
+        self.hits.reserve(candidates.len().min(self.ids.len()));
         for &(encoded, page_index, group) in
             iter_prefetched(&pages, |&(it, index, _)| it.get_section(it.header.pages[index]))
         {
-            let page = encoded.parse_page(encoded.header.pages[page_index]);
-            let result = page.and_then(|page| self.search_page(page, group));
-            result.expect("a page in memory is well-formed");
+            let extent = encoded.header.pages[page_index];
+            if verifies_pages && extent.verify_in(&encoded.body, 0).is_none() {
+                return Err(DecodeError::Malformed("page checksum mismatch"));
+            }
+            self.search_page(encoded.parse_page(extent)?, group)?;
         }
+        Ok(())
     }
 
     pub fn search_page(

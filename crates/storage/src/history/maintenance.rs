@@ -15,6 +15,7 @@ use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::{Merge, Run, choose_merge_inputs, create_run};
 use super::index_rebuild::{IndexRebuild, find_rebuildable_run};
 use super::key::IndexEntry;
+use super::retained::RetainedBlocks;
 use super::segment::{Segment, write_parts};
 use super::segment_list::SegmentList;
 use super::segment_merge::choose_segments;
@@ -189,6 +190,8 @@ impl Maintenance {
         self.remove_obsolete_runs(files)?;
         remove_retired_segments(files, state)?;
         let Some(step) = plan_flush(files, &state.lock(), watermark) else { return Ok(false) };
+        // The blocks of an attached segment need not be in memory.
+        let is_retainable = !matches!(step, FlushStep::AttachSegment(_));
         let get_blocks = |last| state.lock().view.get_memory_blocks_through(last).to_vec();
         let (segment, run) = match step {
             FlushStep::AppendParts(segment, range) => {
@@ -217,11 +220,21 @@ impl Maintenance {
             }
         };
         // The recent-file cache serves these reads. Their failure is left to the lookups.
+        let (view, mut retained) = (state.lock().view.clone(), RetainedBlocks::default());
         if files.options.recent_file_bytes > 0 {
-            let first = state.lock().view.segments.get_last_block() + 1;
-            segment.preload_filters(files, BlockRange { first, ..segment.blocks }).ok();
+            let range = BlockRange { first: view.segments.get_last_block() + 1, ..segment.blocks };
+            segment.preload_filters(files, range).ok();
+            if is_retainable {
+                let max_bytes = files.index_memory.compute_retention_bytes(&view.runs);
+                let blocks = view.get_memory_blocks_through(range.last);
+                retained = view.retained.add_flush(range, blocks, max_bytes);
+            }
         }
+        // It outlives the lock, under which no block should be freed.
+        let _previous_blocks = (Arc::clone(&view.retained), view.memory_blocks.to_vec());
+        drop(view);
         let mut state = state.lock();
+        state.view.retained = Arc::new(retained);
         state.detached_segments.pop_if(|attached| attached.blocks == segment.blocks);
         state.attach_segment(segment, run);
         self.update_merge_flag(files, &mut state);

@@ -9,6 +9,8 @@
 //! - Any other ID is an *outlier*, and is found through the [`index`], a log-structured merge tree
 //!   that is derived from the segments and can be rebuilt from them.
 //!
+//! While lookups need them, flushed blocks are also [`retained`] in memory.
+//!
 //! See `journal/history-store.md` for the alternatives and the measurements.
 
 mod archive;
@@ -38,6 +40,7 @@ mod quarantine;
 mod query;
 mod recovery;
 mod repair;
+mod retained;
 mod screening;
 mod scrub;
 mod segment;
@@ -84,10 +87,11 @@ pub struct HistoryOptions {
     pub segment_bytes: u64,
     /// The bound on cached block filters and file directories, over all shards of the node.
     pub cache_bytes: usize,
-    /// The bound on the filters and fences of the index, over all shards of the node.
+    /// The bound on the filters and fences of the index, over all shards of the node. Retained blocks
+    /// use up to half of what those leave.
     pub index_memory_bytes: u64,
     /// The bound on copies of the newest segments and runs, over all shards of the node. A further
-    /// quarter of it holds the filters of the newest blocks.
+    /// quarter of it holds the filters of the newest blocks. With 0, no flushed block is retained either.
     pub recent_file_bytes: usize,
     /// The newest blocks stay in memory, because new IDs overlap them and followers read them.
     pub recent_block_count: u64,
@@ -253,7 +257,9 @@ impl Store {
     }
 
     pub fn get_cached_bytes(&self) -> u64 {
-        self.cache.get_used_bytes() + self.index_memory.get_used_bytes()
+        let retained_bytes: u64 =
+            self.open_shards.lock().values().map(WeakShardStore::get_retained_bytes).sum();
+        self.cache.get_used_bytes() + self.index_memory.get_used_bytes() + retained_bytes
     }
 
     fn close_shard(&self, shard: ShardId) {

@@ -17,7 +17,7 @@ mod encoder;
 use mergeledger_protocol::body::{decode_body, decode_body_into, skip_body};
 use mergeledger_protocol::{DecodeError, decode_prefix};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Body, DecidedBlock, Leg};
-use mergeledger_types::{OperationRow, PaymentId, RecordView, Refusal, StoredOperation};
+use mergeledger_types::{Operation, OperationRow, PaymentId, RecordView, Refusal, StoredOperation};
 use serde::{Deserialize, Serialize};
 
 use self::annotations::Annotations;
@@ -179,14 +179,11 @@ impl<'a> Page<'a> {
         };
         let found = self.refusals.binary_search_by_key(&index, |entry| entry.0 as usize);
         let actual_legs = self.annotations.find_actual_legs(index)?;
-        let record = RecordView {
-            id,
-            body: (&body).into(),
-            refusal: found.ok().map(|found| self.refusals[found].1),
-            actual_legs: actual_legs.as_deref(),
-            actor: self.annotations.get_actor(index),
-        };
-        Ok(record.to_stored_operation(block))
+        let (actual_legs, actor) = (actual_legs.as_deref(), self.annotations.get_actor(index));
+        let refusal = found.ok().map(|found| self.refusals[found].1);
+        let record = RecordView { id, body: (&body).into(), refusal, actual_legs, actor };
+        let (outcome, actual_legs) = (record.get_outcome(block), actual_legs.map(Box::from));
+        Ok(StoredOperation { operation: Operation { id, body }, outcome, actual_legs, actor })
     }
 
     /// Returns the index of the operation with this ID. The plain transfers come first.

@@ -52,6 +52,11 @@ impl QueryList {
                 }
             }
         }
+        // Among random IDs, one is a cluster by itself. Each list costs a pass over all runs.
+        if let ([query], false) = (&cluster.queries[..], others.queries.is_empty()) {
+            others.bounds.include_key(query.key);
+            others.queries.append(&mut cluster.queries);
+        }
         [cluster, others]
     }
 

@@ -19,7 +19,7 @@ use super::segment::Segment;
 use super::state::View;
 
 /// Bounds how long one caller's repeated IDs delay the lookup of all others. A page takes about 1 µs.
-const MAX_CANDIDATE_COUNT: usize = 512;
+pub(super) const MAX_CANDIDATE_COUNT: usize = 512;
 /// Bounds the time and the memory of a list whose IDs are in the dense ranges of many blocks.
 const MAX_PROBES_PER_QUERY: usize = 64;
 /// A short list may use this many probes.

@@ -97,6 +97,14 @@ impl ShardStore {
         last_block: BlockNumber,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
         self.find_operations_in_range(ids, BlockNumber(1)..=last_block)
+            .inspect(|stored| self.record_lookup_hits(stored))
+    }
+
+    /// Flushed blocks stay in memory as far back as these hits reach. An ID check must not record its
+    /// hits: the resends of an overload would then take memory when it is scarcest.
+    pub fn record_lookup_hits(&self, stored: &[(u32, StoredOperation)]) {
+        let view = self.lock_state().view.clone();
+        view.retained.record_hits(stored.iter().map(|hit| hit.1.outcome.get_block()));
     }
 
     /// Like [`Self::find_operations`], but reads no segment or index run outside `blocks`.
@@ -415,6 +423,10 @@ impl ShardStore {
 pub(super) struct WeakShardStore(Weak<Shard>);
 
 impl WeakShardStore {
+    pub fn get_retained_bytes(&self) -> u64 {
+        self.0.upgrade().map_or(0, |it| it.state.lock().view.retained.get_memory_bytes() as u64)
+    }
+
     /// Waits for a running write, and refuses all later ones.
     pub fn close(&self) {
         if let Some(shard) = self.0.upgrade() {

@@ -15,6 +15,7 @@ use super::dense_range::RecentRanges;
 use super::files::BlockRange;
 use super::index::Run;
 use super::memory_sizes::MemorySizes;
+use super::retained::RetainedBlocks;
 use super::segment::Segment;
 use super::segment_list::SegmentList;
 use super::window_index::WindowIndex;
@@ -32,6 +33,8 @@ pub(super) struct View {
     pub runs: Arc<Vec<Arc<Run>>>,
     /// The non-empty blocks after the last segment, in order.
     pub memory_blocks: Arc<Vec<Arc<MemoryBlock>>>,
+    /// Copies of blocks in `segments`.
+    pub retained: Arc<RetainedBlocks>,
     /// Shared by all views of the shard.
     pub window_index: Arc<Mutex<WindowIndex>>,
 }

@@ -13,6 +13,7 @@ mod migration;
 mod model;
 mod repair;
 mod replica;
+mod retained;
 mod scrub;
 mod segments;
 mod snapshot;

@@ -1,34 +1,54 @@
 //! Applies the feed's commits to a copy of the accounts, and checks each block against the floors,
 //! the daily limits, the totals of settlements, the expiry times and the rules of sweeps.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use mergeledger_types::{
     Account, AccountId, BlockNumber, Body, BodyView, DecidedBlock, Leg, PaymentId, RecordView,
-    Settlement, SettlementAction, Sweep,
+    Settlement, SettlementAction, ShardCount, ShardId, Sweep,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::accounts::ASSET;
-use crate::outcome_totals::{OutcomeDigest, OutcomeTotals, ViolationList};
+use crate::outcome_totals::{OutcomeDigest, ViolationList};
 use crate::verification::LedgerDigest;
 
 const MAX_EXPIRY_DELAY_MICROS: u64 = 5_000_000;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
-/// Knows only the accounts whose creation it has seen.
-#[derive(Default)]
+/// The accounts and payments that one replay checks. Replays of disjoint ranges share no state.
+pub struct KeyRange {
+    pub shard_count: ShardCount,
+    pub shards: Range<ShardId>,
+}
+
+/// Merges over the replays of all ranges.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReplayResult {
+    pub outcomes: OutcomeDigest,
+    pub replayed: LedgerDigest,
+    /// Also has the accounts that are older than the feed.
+    pub scanned: LedgerDigest,
+    pub violations: ViolationList,
+}
+
+/// Is given every record. Knows only the accounts of its range whose creation it has seen.
 pub struct FeedReplay {
+    range: KeyRange,
+    checksum_seed: u64,
     block: BlockNumber,
     timestamp_micros: u64,
     accounts: HashMap<AccountId, AccountCopy>,
+    /// The holds of the range's accounts.
     open_holds: HashMap<PaymentId, OpenHold>,
     /// Of the two legs of each purchase.
     refundable_amounts: HashMap<PaymentId, [u64; 2]>,
     /// The current block's. Each has whether the debit counts towards the daily limits.
     debited_accounts: Vec<(AccountId, bool)>,
     sweeps: Vec<(Sweep, u64)>,
-    outcomes: OutcomeDigest,
     scanned_count: usize,
-    violations: ViolationList,
+    result: ReplayResult,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,6 +80,34 @@ struct OpenHold {
     day: i32,
 }
 
+impl KeyRange {
+    fn has_account(&self, id: AccountId) -> bool {
+        self.shards.contains(&self.shard_count.get_account_shard(id))
+    }
+
+    fn has_payment(&self, id: PaymentId) -> bool {
+        self.shards.contains(&self.shard_count.get_payment_shard(id))
+    }
+}
+
+impl ReplayResult {
+    pub fn merge_from(&mut self, other: Self) {
+        self.outcomes.merge_from(other.outcomes);
+        self.replayed.merge_from(other.replayed);
+        self.scanned.merge_from(other.scanned);
+        self.violations.merge_from(other.violations);
+    }
+
+    /// `self` must cover all ranges.
+    pub fn compare_with_replies(&mut self, expected: OutcomeDigest) {
+        let actual = self.outcomes;
+        if actual != expected {
+            let message = format!("the feed has {actual:?}, but the replies had {expected:?}");
+            self.violations.add_violation(message);
+        }
+    }
+}
+
 impl AccountCopy {
     fn get_available(&self) -> i64 {
         self.balance - self.held as i64
@@ -78,6 +126,22 @@ impl AccountCopy {
 }
 
 impl FeedReplay {
+    pub fn new(range: KeyRange, checksum_seed: u64) -> Self {
+        Self {
+            range,
+            checksum_seed,
+            block: BlockNumber::default(),
+            timestamp_micros: 0,
+            accounts: HashMap::default(),
+            open_holds: HashMap::default(),
+            refundable_amounts: HashMap::default(),
+            debited_accounts: Vec::new(),
+            sweeps: Vec::new(),
+            scanned_count: 0,
+            result: ReplayResult::default(),
+        }
+    }
+
     /// `shards` has all records of one block.
     pub fn apply_block(&mut self, shards: &[DecidedBlock]) {
         (self.block, self.timestamp_micros) = (shards[0].block, shards[0].timestamp_micros);
@@ -94,7 +158,10 @@ impl FeedReplay {
     }
 
     fn apply_account_change(&mut self, body: &Body) {
-        if let Some(account) = body.get_created_account().filter(|account| account.asset == ASSET) {
+        if let Some(account) = body.get_created_account()
+            && account.asset == ASSET
+            && self.range.has_account(account.id)
+        {
             let periods = account.limits.periods;
             let limits = periods.debit_cap_per_day.zip(periods.debit_count_per_day);
             let copy = AccountCopy {
@@ -145,7 +212,7 @@ impl FeedReplay {
         let actual_legs = record.actual_legs.unwrap_or_default();
         match record.body {
             _ if !is_commit => {}
-            BodyView::Other(Body::Hold(hold)) => {
+            BodyView::Other(Body::Hold(hold)) if self.range.has_account(hold.from) => {
                 let account = self.use_daily_limits(hold.from, hold.amount);
                 account.held += hold.amount;
                 let (day, expiry_micros) =
@@ -156,7 +223,10 @@ impl FeedReplay {
             }
             BodyView::Other(Body::Sweep(sweep)) => {
                 actual_legs.iter().for_each(|leg| self.move_funds(leg));
-                self.sweeps.push((sweep.clone(), actual_legs.first().map_or(0, |leg| leg.amount)));
+                if self.range.has_account(sweep.from) {
+                    let amount = actual_legs.first().map_or(0, |leg| leg.amount);
+                    self.sweeps.push((sweep.clone(), amount));
+                }
             }
             BodyView::Other(Body::Settlement(settlement)) => {
                 if !self.apply_settlement(record.id, settlement, actual_legs) {
@@ -170,23 +240,33 @@ impl FeedReplay {
             BodyView::Other(_) => {}
             BodyView::Plain(_) | BodyView::Transfer { .. } => {
                 // Only the payer of the first leg has daily limits.
-                let own_legs = legs.iter().filter(|leg| leg.from == legs[0].from);
-                self.use_daily_limits(legs[0].from, own_legs.map(|leg| leg.amount).sum());
+                if self.range.has_account(legs[0].from) {
+                    let own_legs = legs.iter().filter(|leg| leg.from == legs[0].from);
+                    self.use_daily_limits(legs[0].from, own_legs.map(|leg| leg.amount).sum());
+                }
                 legs.iter().for_each(|leg| self.move_funds(leg));
                 if let [purchase, fee] = legs
                     && fee.from == purchase.to
+                    && self.range.has_payment(record.id)
                 {
                     self.refundable_amounts.insert(record.id, [purchase.amount, fee.amount]);
                 }
             }
         }
-        self.outcomes.add_outcome(record.id, record.get_outcome(self.block));
+        // Only the range of its account recognizes an update as generated.
+        let is_update = matches!(record.body, BodyView::Other(Body::UpdateAccount { .. }));
+        if is_update || self.range.has_payment(record.id) {
+            self.result.outcomes.add_outcome(record.id, record.get_outcome(self.block));
+        }
     }
 
     /// Returns whether the parent and the block's time permit `legs`.
     fn apply_settlement(&mut self, id: PaymentId, settlement: &Settlement, legs: &[Leg]) -> bool {
         legs.iter().filter(|leg| !leg.is_release()).for_each(|leg| self.move_funds(leg));
         if let SettlementAction::Refund(portions) = &settlement.action {
+            if !self.range.has_payment(settlement.parent) {
+                return true;
+            }
             let Some(remainders) = self.refundable_amounts.get_mut(&settlement.parent) else {
                 return false;
             };
@@ -197,15 +277,21 @@ impl FeedReplay {
                     is_covered
                 });
         }
-        // Each of the workload's settlements closes its hold.
-        let Some(hold) = self.open_holds.remove(&settlement.parent) else { return false };
         let captured_amount = match (&settlement.action, legs) {
             (SettlementAction::Capture { .. }, [capture, fee, ..]) => {
-                self.refundable_amounts.insert(id, [capture.amount, fee.amount]);
+                if self.range.has_payment(id) {
+                    self.refundable_amounts.insert(id, [capture.amount, fee.amount]);
+                }
                 capture.amount
             }
             _ => 0,
         };
+        let Some(payer) = legs.first().map(|leg| leg.from) else { return false };
+        if !self.range.has_account(payer) {
+            return true;
+        }
+        // Each of the workload's settlements closes its hold.
+        let Some(hold) = self.open_holds.remove(&settlement.parent) else { return false };
         let released_amount: u64 =
             legs.iter().filter(|leg| leg.is_release()).map(|leg| leg.amount).sum();
         let account = self.get_account(hold.account);
@@ -219,7 +305,8 @@ impl FeedReplay {
             }
             _ => 0..hold.expiry_micros,
         };
-        captured_amount + released_amount == hold.remainder
+        payer == hold.account
+            && captured_amount + released_amount == hold.remainder
             && permitted_times.contains(&self.timestamp_micros)
     }
 
@@ -231,14 +318,18 @@ impl FeedReplay {
     }
 
     fn move_funds(&mut self, leg: &Leg) {
-        let payer = self.get_account(leg.from);
-        payer.balance -= leg.amount as i64;
-        payer.block_debits += leg.amount;
-        let payee = self.get_account(leg.to);
-        payee.balance += leg.amount as i64;
-        payee.block_credits += leg.amount;
-        if self.debited_accounts.last().is_none_or(|&(id, _)| id != leg.from) {
-            self.debited_accounts.push((leg.from, false));
+        if self.range.has_account(leg.from) {
+            let payer = self.get_account(leg.from);
+            payer.balance -= leg.amount as i64;
+            payer.block_debits += leg.amount;
+            if self.debited_accounts.last().is_none_or(|&(id, _)| id != leg.from) {
+                self.debited_accounts.push((leg.from, false));
+            }
+        }
+        if self.range.has_account(leg.to) {
+            let payee = self.get_account(leg.to);
+            payee.balance += leg.amount as i64;
+            payee.block_credits += leg.amount;
         }
     }
 
@@ -278,12 +369,16 @@ impl FeedReplay {
     }
 
     fn add_violation(&mut self, message: std::fmt::Arguments<'_>) {
-        self.violations.add_violation(format!("block {}: {message}", self.block));
+        self.result.violations.add_violation(format!("block {}: {message}", self.block));
     }
 
     /// `accounts` are a page of a scan at the block through which the feed was applied.
     pub fn compare_accounts(&mut self, accounts: &[Account]) {
         for account in accounts {
+            if !self.range.has_account(account.id) {
+                continue;
+            }
+            self.result.scanned.add_accounts(self.checksum_seed, std::slice::from_ref(account));
             let Some(&copy) = self.accounts.get(&account.id) else { continue };
             self.scanned_count += 1;
             let usage = account.period_usage;
@@ -299,18 +394,12 @@ impl FeedReplay {
         }
     }
 
-    /// Adds the accounts to `expected`, and compares the feed's outcomes with those in `totals`.
-    pub fn finish(
-        mut self,
-        checksum_seed: u64,
-        expected: &mut LedgerDigest,
-        totals: &mut OutcomeTotals,
-    ) {
+    pub fn finish(mut self) -> ReplayResult {
         let max_expiry_micros = self.timestamp_micros.saturating_sub(MAX_EXPIRY_DELAY_MICROS);
         for (id, hold) in
             self.open_holds.iter().filter(|(_, hold)| hold.expiry_micros <= max_expiry_micros)
         {
-            self.violations.add_violation(format!("hold {id} has not expired: {hold:?}"));
+            self.result.violations.add_violation(format!("hold {id} has not expired: {hold:?}"));
         }
         if self.scanned_count != self.accounts.len() {
             let (actual, expected) = (self.scanned_count, self.accounts.len());
@@ -318,17 +407,12 @@ impl FeedReplay {
                 "the scan has {actual} of the feed's {expected} accounts"
             ));
         }
-        if self.outcomes != totals.outcomes {
-            let (actual, expected) = (self.outcomes, totals.outcomes);
-            self.add_violation(format_args!(
-                "the feed has {actual:?}, but the replies had {expected:?}"
-            ));
-        }
-        expected.account_count += self.accounts.len() as u64;
+        let replayed = &mut self.result.replayed;
+        replayed.account_count = self.accounts.len() as u64;
         for (&id, account) in &self.accounts {
-            expected.balances.add_amount(checksum_seed, id, account.balance);
+            replayed.balances.add_amount(self.checksum_seed, id, account.balance);
         }
-        totals.violations.merge_from(self.violations);
+        self.result
     }
 }
 

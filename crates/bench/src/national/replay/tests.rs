@@ -52,13 +52,20 @@ fn create_sweep(keep: u64, amount: u64) -> Commit {
 }
 
 /// The wallet has 1,000 units, and may pay 600 in two debits per day. The merchant has 500.
-fn replay_commits(commits: &[Commit]) -> FeedReplay {
+fn iter_ranges(count: u16) -> impl Iterator<Item = KeyRange> {
+    let shard_count = ShardCount(count);
+    shard_count
+        .iter_shards()
+        .map(move |shard| KeyRange { shard_count, shards: shard..ShardId(shard.0 + 1) })
+}
+
+fn replay_commits(commits: &[Commit], range: KeyRange) -> FeedReplay {
     let periods = PeriodLimits {
         debit_cap_per_day: Some(600),
         debit_count_per_day: Some(2),
         ..PeriodLimits::default()
     };
-    let mut replay = FeedReplay::default();
+    let mut replay = FeedReplay::new(range, 0);
     for (id, balance, periods) in [
         (WALLET, 1000, periods),
         (MERCHANT, 500, PeriodLimits::default()),
@@ -137,22 +144,33 @@ fn detects_each_broken_rule_and_accepts_its_boundary() {
     ];
     for (name, commits, valid_commit, invalid_commit) in cases {
         for (last_commit, expected_count) in [(valid_commit, 0), (invalid_commit, 1)] {
-            let violations = replay_commits(&[&commits[..], &[last_commit]].concat()).violations;
-            assert_eq!(violations.count, expected_count, "{name}: {:?}", violations.first_messages);
+            let commits = [&commits[..], &[last_commit]].concat();
+            for range_count in [1, 2, 60] {
+                let mut result = ReplayResult::default();
+                for range in iter_ranges(range_count) {
+                    result.merge_from(replay_commits(&commits, range).result);
+                }
+                let ViolationList { count, first_messages } = result.violations;
+                assert_eq!(
+                    count, expected_count,
+                    "{name}, {range_count} ranges: {first_messages:?}"
+                );
+            }
         }
     }
 }
 
 #[test]
 fn detects_a_scan_or_replies_that_differ_from_the_feed() {
-    let mut replay = replay_commits(&[create_hold(100), create_purchase(DAY_SECONDS, 1)]);
+    let range = iter_ranges(1).next().unwrap();
+    let mut replay = replay_commits(&[create_hold(100), create_purchase(DAY_SECONDS, 1)], range);
     replay.compare_accounts(&[
         Account::new(FEES, ASSET, 1, Limits::default()),
         Account::new(MERCHANT, ASSET, 499, Limits::default()),
     ]);
-    let mut totals = OutcomeTotals::default();
-    replay.finish(0, &mut LedgerDigest::default(), &mut totals);
-    let messages = totals.violations.first_messages;
+    let mut result = replay.finish();
+    result.compare_with_replies(OutcomeDigest::default());
+    let messages = result.violations.first_messages;
     let expected_texts =
         ["balance: 499", "has not expired", "2 of the feed's 3", "the replies had"];
     assert_eq!(messages.len(), expected_texts.len(), "{messages:?}");

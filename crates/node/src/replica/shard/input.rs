@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_executor::BlockInput;
-use mergeledger_protocol::batch::{decode_batches, decode_stored_batches};
+use mergeledger_protocol::batch::{decode_batches_with, decode_stored_batches};
 use mergeledger_protocol::cut::{Cut, StreamRange};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::rules::RulesVersion;
@@ -17,9 +17,6 @@ use crate::context::ExecutionFault;
 use crate::log::EntrySource;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::inject_checked_block;
-
-/// Few encoded operations are shorter, which spares the table most reallocations.
-const OPERATION_BYTES: usize = 18;
 
 /// The input of a block that is to be executed.
 pub(crate) struct CutSource {
@@ -155,19 +152,22 @@ pub(super) fn decode_entries(
     entries: Vec<EntrySource>,
 ) -> Result<DecodedEntries, ShardError> {
     let mut operations = OperationTable::default();
-    operations.reserve_rows(
-        entries.iter().map(EntrySource::get_byte_count).sum::<usize>() / OPERATION_BYTES,
-    );
+    let (total_bytes, mut entry_end) =
+        (entries.iter().map(EntrySource::get_byte_count).sum(), 0usize);
     let (mut entry_offsets, mut checked_blocks) = (Vec::new(), Vec::new());
     let mut has_expiry_trigger = false;
     for entry in entries {
+        entry_end += entry.get_byte_count();
         let entry = entry.load_entry(log_reader)?;
+        let reserve_remainder = |operations: &mut OperationTable, unread_bytes| {
+            operations.reserve_remainder(entry_end.saturating_sub(unread_bytes), total_bytes)
+        };
         let payload = EntryPayload::decode(&entry.batches)?;
         entry_offsets.push(operations.len() as u32);
         checked_blocks.push(payload.checked_block);
         has_expiry_trigger |= payload.batches.is_empty();
         match payload.checked_block {
-            Some(_) => decode_batches(payload.batches, &mut operations)?,
+            Some(_) => decode_batches_with(payload.batches, &mut operations, reserve_remainder)?,
             None => decode_stored_batches(payload.batches, &mut operations)?,
         }
     }

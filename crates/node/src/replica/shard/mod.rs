@@ -12,9 +12,11 @@ mod start;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use mergeledger_executor::{FinishedBlock, HashSeed, Inbox, Outbox, Progress, ShardLedger};
+use mergeledger_executor::{
+    BlockResults, FinishedBlock, HashSeed, Inbox, Outbox, Progress, ShardLedger,
+};
 use mergeledger_protocol::config::ShardEpoch;
-use mergeledger_protocol::{decode_prefix, encode_into};
+use mergeledger_protocol::{decode_prefix, encode};
 use mergeledger_storage::{LogReader, ShardStore, Store};
 use mergeledger_types::{BlockNumber, FamilyRecords, MonotonicTime, ShardCount, ShardId};
 
@@ -101,6 +103,10 @@ impl Shard {
         self.state.try_lock().ok()
     }
 
+    pub fn is_unlocked(&self) -> bool {
+        self.try_lock_state().is_some()
+    }
+
     pub fn advance_block(
         &self,
         inbox: &Inbox,
@@ -112,15 +118,15 @@ impl Shard {
                 let results = state.ledger.collect_early_results();
                 #[cfg(feature = "planted-bugs")]
                 let results = results.map(crate::planted_bugs::inject_early_results);
-                let add_layout = |results| {
+                let divide_results = |results: BlockResults| {
                     let deferred_demands = state.ledger.compute_early_deferred_demands();
                     Box::new(EarlyResults {
-                        layout: state.staged_layout.clone(),
-                        results,
+                        entries: state.staged_layout.divide_results(&results.exceptions, &[]),
+                        resolved: results.resolved,
                         deferred_demands,
                     })
                 };
-                StepResult::Sent(outbox, results.map(add_layout))
+                StepResult::Sent(outbox, results.map(divide_results))
             }
             Progress::Finished(finished) => {
                 state.has_executed_block = true;
@@ -193,11 +199,14 @@ impl Shard {
         if block >= epoch_start_block {
             state.frontier.close_epochs_before(epoch);
         }
-        let (frontier, ledger_bytes) = (state.frontier.clone(), state.ledger.encode_checkpoint());
+        let frontier = state.frontier.clone();
+        let mut encoder = state.ledger.start_checkpoint(encode(&frontier));
         drop(state);
-        let mut bytes = Vec::new();
-        encode_into(&frontier, &mut bytes);
-        bytes.extend_from_slice(&ledger_bytes);
+        // The condition's guard is dropped before the body, so a block can take the lock meanwhile.
+        while self.lock_state().ledger.copy_checkpoint_page(&mut encoder) {
+            encoder.encode_page();
+        }
+        let bytes = encoder.finish_checkpoint();
         (CheckpointExtent { block, frontier, byte_count: bytes.len() as u64 }, bytes)
     }
 
@@ -229,10 +238,10 @@ impl Shard {
         state.pins.expire_pins(&mut state.ledger, now);
         CompletedBlock {
             block,
-            layout,
             leg_count,
-            exceptions,
-            skipped_indices,
+            entries: layout.divide_results(&exceptions, &skipped_indices),
+            undecided_entry_ids: layout.list_undecided_entries(&exceptions),
+            ranges: layout.ranges,
             sampled_ids,
             resolved,
             effects,

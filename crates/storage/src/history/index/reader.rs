@@ -7,7 +7,7 @@ use mergeledger_protocol::decode;
 use super::fences::{Fence, FenceList};
 use super::filter::Filter;
 use super::page::{EntryBlock, parse_page};
-use super::run::{Run, select_entries};
+use super::run::{Partition, Run, select_entries};
 use super::slices::SliceRange;
 use crate::StorageError;
 use crate::history::candidates::{Candidate, CandidateList};
@@ -55,8 +55,11 @@ impl<'a> RunReader<'a> {
         /// A range that selects more pages contains the first key of one, or nearly so.
         const MAX_PAGE_COUNT: usize = 2;
         let Some(index) = self.run.select_partitions(range).next() else { return Ok(false) };
-        let keys = self.run.partitions[index].keys;
-        if range.contains_key(keys.first) || range.contains_key(keys.last) {
+        let partition @ Partition { keys, .. } = &self.run.partitions[index];
+        if range.contains_key(keys.first)
+            || range.contains_key(keys.last)
+            || partition.is_range_wide(range)
+        {
             return Ok(true);
         }
         let fences = self.load_fences(index)?;

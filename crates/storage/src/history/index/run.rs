@@ -33,6 +33,13 @@ pub(in crate::history) struct Partition {
 }
 
 impl Partition {
+    /// Returns whether `range` is so wide that a search for a key in it would rarely fail, as that of
+    /// any few random IDs is.
+    pub(super) fn is_range_wide(&self, range: KeyRange) -> bool {
+        const MIN_WIDTH_DIVISOR: u128 = 16;
+        range.last - range.first > (self.keys.last - self.keys.first) / MIN_WIDTH_DIVISOR
+    }
+
     pub(super) fn get_fence_bytes(&self) -> u64 {
         FenceList::estimate_memory_bytes(self.entry_count)
     }
@@ -116,6 +123,9 @@ impl Run {
         let index = self.select_partitions(range).start;
         if !self.partitions.get(index).is_some_and(|first| first.keys.intersects_range(range)) {
             return false;
+        }
+        if self.partitions[index].is_range_wide(range) {
+            return true;
         }
         let Some(fences) = self.sections.read().fences.get_section(index).cloned() else {
             return true;

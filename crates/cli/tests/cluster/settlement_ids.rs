@@ -1,0 +1,101 @@
+//! Callers that choose payment IDs and keys so that the IDs of settlements collide.
+
+use std::collections::HashMap;
+
+use mergeledger_types::{Namespace, PaymentId};
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, wait_until};
+use crate::holds::assert_fields;
+use crate::http_client::HttpClient;
+use crate::scopes::{commit_payment, create_token, create_transfer, start_cluster};
+
+/// Returns the tokens of the owner of the accounts 1 and 2, and of the owner of 3 and 4.
+fn create_tenants(cluster: &TestCluster) -> [HttpClient; 2] {
+    [("shop", "1-2"), ("global", "3-4")].map(|(namespace, accounts)| {
+        let ranges = format!("--debit-accounts {accounts} --read-accounts {accounts}");
+        create_token(cluster, namespace, &format!("--role pay {ranges} --namespace {namespace}"))
+    })
+}
+
+fn refund_payment(http: &HttpClient, parent: &str, key: &str) -> Value {
+    http.submit_operations(&[json!({"type": "refund", "payment_id": parent, "key": key})]).remove(0)
+}
+
+/// XXH3's inverse gives this ID the family of the ID `order-1` in the namespace `shop`.
+const FOREIGN_PARENT: &str = "b0019d50-516d-ade6-6782-737bea4239b9";
+
+/// Commits `order-1` for the first tenant, and a payment of the same family for the second.
+fn commit_parents([shop, other]: &[HttpClient; 2]) -> [PaymentId; 2] {
+    let parents = [
+        commit_payment(shop, "order-1", create_transfer(1, 2)).parse::<PaymentId>().unwrap(),
+        commit_payment(other, FOREIGN_PARENT, create_transfer(3, 4)).parse().unwrap(),
+    ];
+    assert_eq!(parents[0].derive_family_id(), parents[1].derive_family_id());
+    parents
+}
+
+/// tenants-1. The inverse of XXH3 gave the first key for the second.
+#[test]
+fn key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace() {
+    let (cluster, _) = start_cluster("");
+    let tenants @ [shop, other] = &create_tenants(&cluster);
+    commit_parents(tenants);
+    let foreign = refund_payment(other, FOREIGN_PARENT, "9b81be93-6e83-9739-db97-9083e96dd4df");
+    let own = refund_payment(shop, "order-1", "0190163d-8694-739b-aea5-966c26f8ad91");
+    for result in [foreign, own] {
+        assert_fields(&result, json!({"status": "committed", "amount": "10", "replayed": null}));
+    }
+}
+
+/// tenants-1. For one given key, the search takes 2^40 hashes. This one may choose among 2^20.
+#[test]
+#[should_panic(expected = "id_conflict")]
+fn known_bug_searched_key_occupies_no_settlement_of_another_namespace() {
+    let (cluster, admin) = start_cluster("");
+    let tenants @ [shop, other] = &create_tenants(&cluster);
+    let ([parent, foreign_parent], namespace) =
+        (commit_parents(tenants), "shop".parse::<Namespace>().unwrap());
+    let derive_id = |key| parent.derive_settlement_id(namespace.derive_ledger_id(key));
+    let keys: HashMap<_, _> = (0..1 << 20).map(PaymentId).map(|it| (derive_id(it), it)).collect();
+    let find_pair = |it| Some((*keys.get(&foreign_parent.derive_settlement_id(it))?, it));
+    let (key, foreign_key) = (0..).map(PaymentId).find_map(find_pair).unwrap();
+    let foreign = refund_payment(other, FOREIGN_PARENT, &foreign_key.to_string());
+    assert_eq!(foreign["status"], "committed");
+    let own = refund_payment(shop, "order-1", &key.to_string());
+    let expected_balance = if own["status"] == "committed" { 1_000_000 } else { 999_990 };
+    assert_eq!(admin.get_balance(1), expected_balance);
+    assert_eq!(own["status"], "committed", "{own}");
+}
+
+/// Returns two IDs whose holds have the same expiry ID.
+fn find_colliding_holds() -> [PaymentId; 2] {
+    // XXH3 of 16 bytes multiplies their halves after an XOR with these. All IDs below have one hash.
+    const MASK: u128 = 0xaf56_bc3b_0996_523a_6782_737b_ea42_39b9;
+    let create_id =
+        |index: u128| PaymentId(MASK ^ (index << 96 | ((1 << 31) - index) << 64 | 1 << 32));
+    let mut holds = HashMap::new();
+    let find_pair = |id: PaymentId| Some([holds.insert(id.derive_expiry_id(), id)?, id]);
+    (0..1 << 24).map(create_id).find_map(find_pair).unwrap()
+}
+
+/// tenants-2
+#[test]
+fn holds_with_one_expiry_id_each_have_their_expiry() {
+    let (cluster, admin) = start_cluster("");
+    let holds = find_colliding_holds();
+    let create_hold = |id: PaymentId| {
+        json!({"id": id.to_string(), "type": "hold", "from": 1, "amount": 5, "asset": 1,
+               "expires_in_seconds": 1})
+    };
+    for result in admin.submit_operations(&holds.map(create_hold)) {
+        assert_eq!(result["status"], "committed", "{result}");
+    }
+    wait_until("both holds are released", || admin.get_path("/v1/accounts/1").body["held"] == "0");
+    for hold in holds.map(|id| id.to_string()) {
+        let list = admin.get_path(&format!("/v1/payments/{hold}/settlements")).expect_status(200);
+        let expected = json!({"type": "expiry", "settled_payment_id": hold});
+        assert_fields(&list["settlements"][0], expected);
+    }
+    assert_eq!(cluster.audit_reachable_nodes("--from-block 1")["ok"], true);
+}

@@ -1,0 +1,80 @@
+//! An authenticated request, as a handler gets it. It keeps only the headers that handlers use,
+//! because it may wait for a long time.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use axum::extract::{Query, Request};
+use axum::http::Uri;
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+
+use crate::body::{PendingBody, RequestText};
+use crate::body_budget::PoolKind;
+use crate::content_coding::ContentCoding;
+use crate::reads::{ReadConsistency, ReadParameters};
+use crate::submission::IdempotencyKey;
+use crate::token_cache::Caller;
+use crate::{SharedGateway, problem::Problem};
+
+pub(crate) struct ApiRequest {
+    pub gateway: SharedGateway,
+    pub caller: Arc<Caller>,
+    /// For the response.
+    pub coding: ContentCoding,
+    uri: Uri,
+    /// The part of the path that is the parameter `id`.
+    id_range: Range<usize>,
+    key: Option<Result<IdempotencyKey, Problem>>,
+    /// Never locked. It makes the request `Sync`.
+    body: Mutex<Option<PendingBody>>,
+}
+
+impl ApiRequest {
+    pub fn new(
+        gateway: SharedGateway,
+        caller: Arc<Caller>,
+        request: Request,
+        id_range: Range<usize>,
+    ) -> Self {
+        let (head, body) = request.into_parts();
+        Self {
+            gateway,
+            caller,
+            coding: ContentCoding::from_request(&head.headers),
+            id_range,
+            key: Some(IdempotencyKey::from_headers(&head.headers)),
+            body: Mutex::new(Some(PendingBody::new(&head, body))),
+            uri: head.uri,
+        }
+    }
+
+    pub fn decode_path_id(&self) -> Result<Cow<'_, str>, Problem> {
+        let text = percent_decode_str(&self.uri.path()[self.id_range.clone()]).decode_utf8();
+        text.map_err(|_| Problem::from_invalid_request("Invalid URL: Invalid UTF-8 in `id`"))
+    }
+
+    pub fn parse_query<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        Ok(Query::try_from_uri(&self.uri)?.0)
+    }
+
+    pub async fn read_consistency(&self) -> Result<ReadConsistency, Problem> {
+        let ReadParameters { min_block } = self.parse_query()?;
+        ReadConsistency::from_min_block(&self.gateway.client, min_block).await
+    }
+
+    pub fn take_key(&mut self) -> Result<IdempotencyKey, Problem> {
+        self.key.take().expect("a handler takes the key once")
+    }
+
+    pub async fn read_text(&mut self, kind: PoolKind) -> Result<RequestText, Problem> {
+        let body = self.body.get_mut().expect("it is never locked").take();
+        let body = body.expect("a handler reads the body once");
+        body.read_text(&self.gateway.tokens, &self.caller, kind).await
+    }
+}
+
+pub(crate) fn count_uri_bytes(uri: &Uri) -> usize {
+    uri.path_and_query().map_or(0, |path| path.as_str().len())
+}

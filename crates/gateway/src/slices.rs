@@ -1,0 +1,71 @@
+//! Submits a batch with many legs in slices, each after the results of the previous one.
+//!
+//! Such a batch can be several blocks' work. Nodes see all tokens as one credential, so they would
+//! let it lengthen every token's blocks. See `journal/http-2-server.md`.
+
+use std::collections::BTreeMap;
+
+use mergeledger_client::{Client, SubmitResult};
+use mergeledger_types::{OperationTable, PaymentId};
+use tokio::time::timeout;
+
+use crate::token_cache::Caller;
+
+/// Of the legs other than each payment's first.
+const MAX_UNSLICED_LEG_COUNT: usize = 1 << 14;
+const SLICE_LEG_COUNT: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct BatchResults {
+    pub results: Vec<SubmitResult>,
+    /// By index. See [`mergeledger_client::BatchResult::find_legacy_id`].
+    pub legacy_ids: BTreeMap<usize, PaymentId>,
+}
+
+impl BatchResults {
+    /// Appends the results of `operations`, and returns whether any is known.
+    async fn submit_slice(&mut self, client: &Client, operations: OperationTable) -> bool {
+        let offset = self.results.len();
+        self.results.resize(offset + operations.len(), SubmitResult::Unknown);
+        let mut stream = client.submit_streaming(operations);
+        while let Some(chunk) = stream.next_results().await {
+            for (index, result) in chunk {
+                let position = offset + index as usize;
+                self.results[position] = result;
+                self.legacy_ids.extend(stream.find_legacy_id(index).map(|id| (position, id)));
+            }
+        }
+        self.results[offset..].iter().any(|result| *result != SubmitResult::Unknown)
+    }
+
+    /// Submits nothing after a timeout, either of the wait for the token's other batches or of a slice.
+    async fn submit_slices(&mut self, caller: &Caller, operations: OperationTable) {
+        let client = &caller.client;
+        if let Ok(_guard) = timeout(client.get_timeout(), caller.slice_lock.lock()).await {
+            let mut slice = OperationTable::default();
+            for index in 0..operations.len() {
+                slice.push_from(&operations, index);
+                if (count_extra_legs(&slice) >= SLICE_LEG_COUNT || index + 1 == operations.len())
+                    && !self.submit_slice(client, std::mem::take(&mut slice)).await
+                {
+                    break;
+                }
+            }
+        }
+        self.results.resize(operations.len(), SubmitResult::Unknown);
+    }
+}
+
+pub(crate) async fn submit_batch(caller: &Caller, operations: OperationTable) -> BatchResults {
+    let mut results = BatchResults::default();
+    if count_extra_legs(&operations) > MAX_UNSLICED_LEG_COUNT {
+        Box::pin(results.submit_slices(caller, operations)).await;
+    } else {
+        results.submit_slice(&caller.client, operations).await;
+    }
+    results
+}
+
+fn count_extra_legs(operations: &OperationTable) -> usize {
+    operations.get_max_leg_count() - operations.len()
+}

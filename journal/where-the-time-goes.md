@@ -1,0 +1,126 @@
+# Where the time goes at full size
+
+## Questions
+
+One 32-core machine sustains 500,000 to 750,000 writes/s of `national` on three replicas. It cannot answer these:
+
+1. What do twenty four-core machines in five rows and three regions sustain, and what do they wait for at 2.5M writes/s?
+2. Why does an eight-core machine execute only as much `peak` as one local core?
+3. After each large change of routes, flow control or cost: what is the next bottleneck there?
+
+## Method
+
+Twenty four-core AMD EPYC VMs form five rows with 60 shards and 40M accounts. Two rows are in each of two regions, and one in the third; the round trips are 10, 30 and 35 ms.
+Five eight-core VMs generate `national` with Rust clients, and one of them reads the whole feed. There is no archive. The MTU is 60,000, and traffic is tunnelled on the nodes' own cores.
+Inside a region, a round trip takes 2 to 6 ms, and up to 40. The VMs share their hosts.
+
+`scripts/time-breakdown.py` samples each machine's counters, and joins them with `mergeledger trace --raw`.
+
+## The limit
+
+| Resource | Count | Writes/s |
+| --- | --- | --- |
+| Cores | A row has 16. A write has 2.7 demands, like `contended`, whose practical floor is 0.32 us per replica. A key's filter and a fifth of two reads add about 0.1 us. | 38M |
+| Links | A serving node sent 45 MB/s at 1.1M writes/s. A tunnel carries 230 to 450 MB/s. | **6M** to 11M |
+| Disks | 59 MB/s kept an undisturbed machine's disk 6 to 10% busy. | 11M |
+
+The least latency is the wait for the next cut (0 to 200 ms), 10 to 30 ms for a majority's fsync, 25 ms for the report, the Raft commit and the cut, three rounds of 2 ms, and the caller's 3 ms.
+That is about 150 ms for the median, and 260 ms for the slowest 1%.
+
+## First table: `14d9c165`
+
+It collapsed far below the target's rate, so the target's rate and its HTTP half were not offered. Both runs were verified without a violation, and had no injected fault.
+
+| | Three regions, 750,000/s for 25 s | The same machines without delays, 1.25M/s for 20 s | Limit |
+| --- | --- | --- | --- |
+| Committed per second | 404,000; about 200,000 once collapsed | 723,000 | 6M |
+| A write, median; slowest 1% | 676 ms; 23.6 s | 1,196 ms; 15.3 s | 150; 260 ms |
+| A balance read | 215; 1,802 ms | 276; 1,368 ms | 3 ms |
+| From a flush to its report | 23; 105 ms | 17; 134 ms | 10 to 30 ms |
+
+When half, 90% and all of the nodes had finished each phase, in ms after the cut, for the median block:
+
+| Phase | Three regions | The median node's job | Without delays | The median node's job |
+| --- | --- | --- | --- | --- |
+| The cut arrives | 8, 11, 25 | | 7, 12, 28 | |
+| First demands | 39, 75, 454 | 8 | 33, 185, 535 | 14 |
+| Settlements' demands | 165, 251, 521 | 5 | 150, 342, 661 | 8 |
+| First grants | 212, 278, 555 | 5 | 187, 398, 627 | 8 |
+| Second pass | 278, 384, 566 | 2 | 260, 407, 640 | 3 |
+| The block is finished, after 2 to 6 more rounds | 354, 664, 813 | 1 | 331, 590, 814 | 2 |
+
+| The 80 cores, before the collapse | Three regions | Without delays |
+| --- | --- | --- |
+| Executing | 9% | 13% |
+| The event loop | 3% | 4% |
+| Reads, the feed and the ID check | 4% | 6% |
+| Log, history, checkpoints and copied effects | 4% | 5% |
+| Sending and receiving, with the tunnels and all other kernel threads | 14% | 14% |
+| Taken by the hosts | 14% | 16% |
+| **Idle** | **52%** | **42%** |
+
+**The machines mostly waited for the rounds of others.** Jobs take 21 ms of a block's 354.
+
+- **The last nodes were the slower machines.** Their hosts took 25 to 60% of their time, in stalls of 10 to 300 ms. One node was last in 40 to 60% of the rounds.
+- **A row waits for each stall of each member**, in each of 8 to 10 rounds. An undisturbed row finished a block in 25 to 100 ms.
+- **Substitution cost more than the stalls.** A row with a substituted node took 230 to 400 ms per block at any load: each round crossed regions, and waited for a second sibling's digest in a row that had a gap of its own.
+  Four of five rows were then slower than the block interval.
+- **Flow control turned that into a collapse.** Eight blocks queued, and admission shrank to a quarter, which made no round shorter.
+
+So coordination comes first: fewer rounds, substitutes from intact rows, and fewer and larger blocks when rounds are slow.
+The cost per write is second. It was 24 us over the five replicas, so 2.5M writes/s with the tunnels would need all 80 cores.
+
+## Second table: `6a825e61`
+
+Substitutes now lie in intact rows ([routes](routes.md)), and gateways cost a fifth. Flow control is unchanged. These are other VMs, of which three lost 27 to 40% to their hosts.
+
+| Three regions | 1M/s, half through four eight-core gateways | 2M/s, Rust clients |
+| --- | --- | --- |
+| Committed per second | 804,000 | 1.69M |
+| A write, median; slowest 1% | 358 ms; 5.3 s | 856 ms; 9.5 s |
+| A balance read | 109 ms; 7.4 s | 178; 647 ms |
+| First demands: half, 90%, last | 13, 21, 27 | 78, 294, 322 |
+| First grants | 70, 84, 89 | 293, 491, 505 |
+| Finished | 134, 237, 276 | 419, 645, 688 |
+| Executing; other threads of the nodes; tunnels and kernel; hosts; idle | 11, 21, 11, 9, 48% | 20, 28, 14, 5, 32% |
+
+At 1M/s the nodes kept up. The tail was one gateway, whose host took 36% of its time, and whose callers stayed with it. Each gateway sent 160 MB/s, or 1.4 kB per write with its reads.
+At 2M/s a write took 19 us over the five replicas. A backlog then alternated blocks of 58 and 26 MB.
+
+## Third table: `bd85cb1b`
+
+This has [one controller](flow-control.md), a [cheaper executor](executor-passes.md) with two rounds less, and reads that go to a replica with their block. The VMs are a third set, in three regions, with Rust clients.
+Just before, `2c2f2ac9` with the old controllers had a p99 of 5.1 s at 1.4M/s on the same VMs. Each figure is of one run.
+
+| | 1.4M/s for 40 s | 2.5M/s for 20 s | Limit |
+| --- | --- | --- | --- |
+| Committed per second | 1.45M | 2.14M | 10M: a node now sends 48 MB/s at 2.14M |
+| A write, median; slowest 1% | 293; 532 ms | 2.6; 8.8 s, in the callers' backlog | 150; 260 ms |
+| A balance read | 80; 324 ms | 199; 1,139 ms | 3 ms |
+| From a flush to its report | 28; 68 ms | 50; 150 ms | 10 to 30 ms |
+| The cut arrives: half, 90%, last | 4, 5, 9 | 5, 10, 17 | |
+| First demands | 18, 30, 39 | 102, 311, 360 | |
+| Settlements' demands | 40, 61, 67 | 269, 498, 534 | |
+| First grants | 61, 89, 97 | 326, 554, 566 | |
+| Second pass | 79, 121, 124 | 362, 589, 590 | |
+| Sweeps | 96, 146, 147 | 407, 609, 612 | |
+| Finished | 125, 184, 289 | 450, 680, 706 | |
+| Executing; other threads of the nodes; tunnels and kernel; hosts; idle | 16, 25, 11, 10, 38% | 24, 29, 13, 11, 23% | |
+
+Overload no longer collapses. At 1.4M/s the last node was a substituted one, whose host took 40% of its time. At 2.5M/s it was one that lost 28%.
+
+**Throughput is a fifth of the limit, and the machines are now mostly busy.** A write takes 20 us over five replicas, against a floor of about 2.
+
+| What stands in the way | Cores at 2.14M/s | Next idea |
+| --- | --- | --- |
+| Execution, which every replica repeats | 19.5 | A body is encoded three times: for its checksum, its effects and its history page. Reuse the logged bytes. |
+| The step after the last round, 30 to 45 ms of each block | Part of that | Encode history during the small rounds, or after the block |
+| Lookups and the feed | 4.4, also at 1.4M/s | Let callers share a search, and send stored pages |
+| First touches of heap pages | 2.6 | Retained history grows for 160 s, so a longer run should lose this cost. |
+| Eight rounds, of which five compute for 1 to 5 ms and wait for 6 to 20 | Idle | Send the sweeps' rounds with the next block's first |
+
+## Rejected: shorter time slices
+
+Under load, the event loop and the sockets' threads waited for a core as long as they ran. Linux lets a thread ask for a shorter slice, which makes it preempt others when it wakes.
+A script set 0.1 ms for those threads, 0.7 ms for rounds, and 3 to 6 ms for the other lanes, on all nodes in every second period of 4 s.
+At 1.4M/s the median block took 202 ms with it and 179 ms without, in one run whose load varied more than that. So it was not built.
