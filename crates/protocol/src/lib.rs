@@ -43,7 +43,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub use error::DecodeError;
 
 /// The wire versions that a TLS handshake accepts. They are independent of [`rules::RulesVersion`].
-pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 5..=5, peer: 5..=5 };
+pub const PROTOCOL_VERSIONS: ProtocolVersions = ProtocolVersions { client: 6..=6, peer: 6..=6 };
 
 /// A node closes the connection on a longer request frame. It sends longer frames in fragments.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

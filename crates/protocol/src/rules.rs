@@ -22,7 +22,9 @@ impl RulesVersion {
     pub const PROTOCOL_4: Self = Self(4);
     /// Adds sweeps and period limits.
     pub const WALLET: Self = Self(5);
-    pub const LATEST: Self = Self::WALLET;
+    /// The rules of release 0.6.0.
+    pub const PROTOCOL_6: Self = Self(6);
+    pub const LATEST: Self = Self::PROTOCOL_6;
 
     /// Returns the rounds of one pass. The first two are demand and grant.
     pub const fn get_pass_round_count(self) -> u8 {
