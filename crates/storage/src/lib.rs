@@ -33,4 +33,4 @@ pub use object_trailer::{append_object_trailer, verify_object_trailer};
 
 /// The version in every file, which covers its content too. A reader refuses a higher one.
 /// See `docs/formats.md`.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;

@@ -99,11 +99,11 @@ fn files_have_fixed_bytes() {
         BTreeMap::from_iter(names.iter().map(|name| (name.as_str(), compute_digest(name))));
     let expected = [
         (LOG_NAME, 0xbe46_8f09_0bd6_b5c5),
-        (INDEX_NAME, 0x799a_71fa_6a5d_ca28),
-        (SEGMENT_NAME, 0x0a25_d5c0_dc5a_314f),
-        (CHECKPOINT_NAME, 0xf070_e536_f648_732d),
-        (OWN_FILES_NAME, 0xae08_7916_4e64_e603),
-        ("state", 0x91ba_9e95_d0e9_4e9f),
+        (INDEX_NAME, 0x89c4_e7bd_15a3_513d),
+        (SEGMENT_NAME, 0x1725_fa95_8a4b_bfe7),
+        (CHECKPOINT_NAME, 0x2649_359e_41ba_69ee),
+        (OWN_FILES_NAME, 0x41c5_e32e_2615_5bf6),
+        ("state", 0x89a5_b285_c306_149a),
     ];
     assert_eq!(digests, BTreeMap::from(expected));
 }
@@ -118,7 +118,7 @@ fn index_with_the_default_filter_size_has_fixed_bytes() {
     history.flush_blocks(BlockNumber(1)).unwrap();
     let mut paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
     let path = paths.find(|path| path.extension() == Some("index".as_ref())).unwrap();
-    assert_eq!(xxh3_64(&fs::read(path).unwrap()), 0xda26_9ebb_67e3_a79f);
+    assert_eq!(xxh3_64(&fs::read(path).unwrap()), 0xc2d9_5ac4_9aa9_0666);
 }
 
 /// Writes the sample files to `path`, and archives their blocks as one object.
@@ -158,7 +158,7 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     let catalog = fs::read(directory.path().join(CATALOG_NAME)).unwrap();
     assert_eq!(
         [xxh3_64(&bytes), xxh3_64(&catalog)],
-        [0x8102_00af_cfbe_50c7, 0x7331_6745_b1bc_8131]
+        [0x2627_fe96_e85d_1b27, 0xd76f_8b72_d1d3_cc17]
     );
 
     let (checksum, fields) = bytes[..24].split_at_mut(8);
@@ -166,7 +166,7 @@ fn archive_object_and_catalog_have_fixed_bytes_and_a_newer_object_is_refused() {
     checksum.copy_from_slice(&xxh3_64(fields).to_le_bytes());
     let id = OBJECT_NAME.parse().unwrap();
     let message = HistoryObject::parse(id, bytes.into()).err().unwrap().to_string();
-    assert!(message.contains("has format version 4,"), "{message}");
+    assert!(message.contains(&format!("has format version {},", FORMAT_VERSION + 1)), "{message}");
 }
 
 #[test]
@@ -210,8 +210,8 @@ fn repair_objects_and_id_filter_have_fixed_names_and_bytes() {
         [
             0x2ec1_0167_1be0_be6f,
             0x4fa8_aaba_75f8_7bb9,
-            0x6f83_55bc_8056_cb3f,
-            0x0145_d2ab_56fb_8d73
+            0xa396_bee7_381a_ee1f,
+            0x8f1c_da24_6b03_fbbf
         ]
     );
 }
@@ -284,7 +284,8 @@ fn newer_format_is_refused_and_kept() {
         fs::write(&path, &bytes).unwrap();
 
         let message = open_sample_files(directory.path()).unwrap_err().to_string();
-        assert!(message.starts_with(&format!("file {name} has format version 4,")), "{message}");
+        let expected = format!("file {name} has format version {},", FORMAT_VERSION + 1);
+        assert!(message.starts_with(&expected), "{message}");
         assert_eq!(fs::read(&path).unwrap(), bytes);
     }
 }
