@@ -1,6 +1,6 @@
 # rows-1: The return of demoted rows exceeds 500 ms
 
-Status: not reached
+Status: gone, because [changing the rows](changing-rows.md) was withdrawn. Its cause was not fixed.
 
 **Found by** the load model and the fault table, run by a model.
 

@@ -1,6 +1,6 @@
 # rows-2: A node does not recover after changes of the rows
 
-Status: open
+Status: gone, because [changing the rows](changing-rows.md) was withdrawn. Its cause was not fixed.
 
 **Found by** a sweep at `fce9e902`. Of the `--rows` seeds 3,000 to 7,999, only 7825 failed. The ordinary seeds 10,000 to 18,999 and the `--wallet` seeds 20,000 to 25,999 all passed.
 

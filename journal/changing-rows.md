@@ -1,5 +1,8 @@
 # Changing the rows
 
+Withdrawn before any release. It is a feature, it changed quorums without a seed sweep, and it had two open bugs
+([rows-1](bug-rows-1-return-of-demoted-rows.md), [rows-2](bug-rows-2-node-does-not-recover.md)). Commit `50732311` has the code that this page describes.
+
 ## Problem
 
 `row_count` was at once the number of copies, the quorum and the index into a shard's replicas. So no ledger could go from three rows to five.

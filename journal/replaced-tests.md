@@ -192,7 +192,6 @@ The reviewer itself changed two tests. The feed's test of a crash now reads with
 | Tests | Change | Verdict |
 | --- | --- | --- |
 | `validates_commands_and_accepts_repetitions` | Expects the rows that exist in the error for an unknown row, because their numbers can have gaps. | As strict |
-| `latency_of_five_rows_holds_through_a_region_a_later_crash_and_their_return` | The first 5 s after the return have the bound of 2 s. | Weaker. The bound of 500 ms is an expected failure of [rows-1](bug-rows-1-return-of-demoted-rows.md), with early cuts. |
 | The simulator's check of ended moves | Requires a majority of the voting rows. | Equal outside a joint configuration, whose target rows have a check of their own. |
 
 ### One window per node

@@ -61,16 +61,13 @@ pub fn back_up_directories(
     let cuts = Vec::from_iter(cuts.take_while(|cut| cut.block <= last_active_block));
     let executed_blocks = execute_cuts(&nodes, &replicas, &log_end.config, &cuts)?;
     let block = executed_blocks.last().map_or(logged_block, |executed| executed.block);
+    let quorum_size = log_end.config.get_quorum_size();
     let loss_reason = if last_active_block > block {
         Some(format!("the directories cannot compute blocks {} to {last_active_block}", block + 1))
     } else if !log_end.has_voter_majority {
         Some("the directories lack a majority of the sequencer's voters".to_owned())
     } else {
-        let minority = replicas.iter().find(|(shard, replicas)| {
-            !log_end
-                .config
-                .has_quorum(*shard, |id| replicas.iter().any(|it| it.node.id == Some(id)))
-        });
+        let minority = replicas.iter().find(|(_, replicas)| replicas.len() < quorum_size);
         minority.map(|(shard, _)| {
             format!("the directories lack a majority of the replicas of shard {shard}")
         })

@@ -25,9 +25,6 @@ pub struct ClusterHealth {
     /// The newest cut that any node knows, or has stored.
     pub block: BlockNumber,
     pub row_count: u8,
-    pub voting_rows: Vec<u8>,
-    /// The ledger has five rows, of which only three vote.
-    pub is_quorum_reduced: bool,
     pub shard_count: usize,
     /// How many more nodes may fail, in the worst case, before the ledger halts.
     pub tolerable_failure_count: usize,
@@ -76,7 +73,7 @@ pub struct NodeHealth {
     pub row: u8,
     pub region: Option<String>,
     pub address: String,
-    /// `serving`, `disputed`, `corrupt`, `learner`, `recovering`, `ended` or `unreachable`.
+    /// `serving`, `disputed`, `corrupt`, `recovering`, `ended` or `unreachable`.
     pub state: &'static str,
     pub lag_blocks: Option<u64>,
     pub status: Option<NodeStatus>,
@@ -132,8 +129,7 @@ impl ClusterHealth {
         let failed_links = list_failed_links(statuses());
         let voter_margin =
             count_spare_members(&newest.sequencer.voters, &voting_nodes, &failed_links);
-        let replica_groups = config.list_replica_groups();
-        let groups = (replica_groups.iter().map(|members| (members, &serving_nodes)))
+        let groups = (config.shards.iter().map(|shard| (&shard.replicas, &serving_nodes)))
             .chain([(&newest.sequencer.voters, &voting_nodes)]);
         let margins =
             groups.clone().map(|(members, up)| count_spare_members(members, up, &failed_links));
@@ -145,8 +141,8 @@ impl ClusterHealth {
             |sample: &&NodeSample| sample.1.as_ref().ok().is_none_or(|it| it.is_serving);
         let possible_nodes = samples.iter().filter(may_serve).map(|sample| sample.0.id).collect();
         let is_committing = previous_block.is_some_and(|block| newest.watermark > block)
-            && (replica_groups.iter())
-                .all(|members| count_spare_members(members, &possible_nodes, &[]).is_some());
+            && (config.shards.iter())
+                .all(|shard| count_spare_members(&shard.replicas, &possible_nodes, &[]).is_some());
         let margin = margins.min().flatten().or(is_committing.then_some(0));
         let ledger_state = find_ledger_state(statuses());
         let is_closed = matches!(ledger_state, LedgerState::Sealing { .. } | LedgerState::Ended(_));
@@ -176,10 +172,7 @@ impl ClusterHealth {
             |node: &&NodeRecord| ensure_one_row_per_host(node, &config.nodes).is_err();
         let shared_host_nodes: Vec<_> =
             config.nodes.iter().filter(shares_host).map(|node| node.id).collect();
-        let roles = config.get_row_roles();
-        let is_quorum_reduced = (roles.all - roles.removing).len() >= roles.voting.len() + 2;
         let has_fault = has_corruption
-            || is_quorum_reduced
             || !shared_host_nodes.is_empty()
             || has_archive_error
             || !failed_links.is_empty()
@@ -213,8 +206,6 @@ impl ClusterHealth {
             block,
             ledger_state,
             row_count: config.row_count,
-            voting_rows: roles.voting.iter().collect(),
-            is_quorum_reduced,
             shard_count: config.shards.len(),
             tolerable_failure_count: margin.unwrap_or(0),
             tolerable_region_failure_count: (!config.row_regions.0.is_empty())
@@ -282,7 +273,6 @@ impl NodeHealth {
             let block = if status.is_serving { status.last_cut_block } else { newest_block };
             block.0.saturating_sub(status.finished_block.0)
         };
-        let is_learner = config.is_in_learner_row(record.id);
         Self {
             id: record.id,
             row: record.row,
@@ -292,7 +282,6 @@ impl NodeHealth {
                 Some(status) if status.disputed_replica_count > 0 => "disputed",
                 Some(status) if status.sequencer.ledger_state.find_end().is_some() => "ended",
                 Some(status) if status.corrupt_replica_count > 0 => "corrupt",
-                Some(status) if status.is_serving && is_learner => "learner",
                 Some(status) if status.is_serving => "serving",
                 Some(_) => "recovering",
                 None => "unreachable",
@@ -317,16 +306,6 @@ impl fmt::Display for ClusterHealth {
             LedgerState::Open | LedgerState::AwaitingHead => {}
         }
         writeln!(output, "Layout      {shard_count} shards x {row_count} replicas")?;
-        let voting_rows = join_items(&self.voting_rows);
-        if self.is_quorum_reduced {
-            writeln!(
-                output,
-                "Quorum      reduced to rows {voting_rows}: payments survive the loss of one of \
-                 them, until all {row_count} rows are up and have caught up"
-            )?;
-        } else if self.voting_rows.len() < usize::from(*row_count) {
-            writeln!(output, "Quorum      rows {voting_rows} vote; the others are learners")?;
-        }
         write!(output, "Tolerates   {tolerable_failure_count} more node failure(s)")?;
         match self.tolerable_region_failure_count {
             Some(count) => writeln!(output, ", or {count} region failure(s)")?,

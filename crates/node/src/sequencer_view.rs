@@ -137,7 +137,7 @@ impl SequencerView {
 
     /// Returns whether `node` applies its siblings' effects instead of executing.
     pub fn is_following(&self, node: NodeId) -> bool {
-        self.routes.is_substituted(node) || self.config.is_in_learner_row(node)
+        self.routes.is_substituted(node)
     }
 
     /// Returns the digest of `shard` at the watermark. See [`FeedUpdate::watermark_digests`].

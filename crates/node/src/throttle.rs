@@ -2,21 +2,17 @@
 //!
 //! The links' windows and the threads' priorities do the rest. See `journal/recovery-speed.md`.
 
-use std::{mem, time::Duration};
+use std::mem;
 
 use mergeledger_protocol::config::DEFAULT_BLOCK_INTERVAL;
 use mergeledger_types::MonotonicTime;
 
 /// The guaranteed rate, as a multiple of the log's. History grows about as fast as the log.
 const MIN_LOG_RATE_FACTOR: u64 = 4;
-/// After a slow block, learners get only the guaranteed share for this long. See `journal/changing-rows.md`.
-const LEARNER_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SnapshotThrottle {
     is_execution_slow: bool,
-    /// `None` unless a block was slow within `LEARNER_BACKOFF`.
-    last_slow_time: Option<MonotonicTime>,
     /// What is left of the current interval's guaranteed share. `None` once a chunk has exceeded it.
     guaranteed_bytes: Option<u64>,
     /// The total that the log had written when the interval started.
@@ -29,12 +25,6 @@ impl SnapshotThrottle {
         !self.is_execution_slow || self.guaranteed_bytes.is_some()
     }
 
-    /// No quorum waits for a learner, so its blocks also yield the start of each block's interval.
-    /// Beside a substituted node, the executors have no spare time even while blocks are fast.
-    pub fn is_open_for_learner(&self, has_substitution: bool) -> bool {
-        self.last_slow_time.is_none() && !has_substitution || self.guaranteed_bytes.is_some()
-    }
-
     /// Counts a chunk that the node sent or received.
     pub fn record_chunk(&mut self, byte_count: usize) {
         self.guaranteed_bytes =
@@ -43,8 +33,6 @@ impl SnapshotThrottle {
 
     pub fn handle_tick(&mut self, now: MonotonicTime, is_execution_slow: bool, log_bytes: u64) {
         self.is_execution_slow = is_execution_slow;
-        let recent_time = self.last_slow_time.filter(|&time| now - time < LEARNER_BACKOFF);
-        self.last_slow_time = is_execution_slow.then_some(now).or(recent_time);
         if now >= self.next_interval_time {
             // Not the cluster's interval, because a receiver gives up on a source that is silent for seconds.
             self.next_interval_time = now + DEFAULT_BLOCK_INTERVAL;

@@ -13,7 +13,6 @@ use crate::early_cuts::{IntervalActivation, count_intervals};
 use crate::index::{IndexerList, IndexerRecord};
 use crate::placement::order_shards;
 use crate::regions::RowRegions;
-use crate::rows::{RowRoles, RowSet};
 use crate::rules::{RulesActivation, RulesVersion};
 use crate::timing::Timing;
 
@@ -23,8 +22,8 @@ pub const MIN_ID_WINDOW_BLOCK_COUNT: u64 = 16;
 /// Per shard. Each replica needs at most 160 MB for them.
 pub const DEFAULT_MAX_OPEN_HOLD_COUNT: u32 = 2_000_000;
 
-/// Increases whenever a replica of the shard restarts or moves, or the quorum changes. That closes
-/// the shard's streams and discards its reports.
+/// Increases whenever a replica of the shard restarts or moves, which closes its streams and
+/// discards its reports.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShardEpoch(pub u64);
 
@@ -34,11 +33,8 @@ pub struct ClusterConfig {
     /// Increases with every change.
     pub version: u64,
     pub block_interval: Duration,
-    /// Learners included. Row numbers can have gaps, so iterate over [`Self::get_row_roles`].
+    /// 1, 3 or 5.
     pub row_count: u8,
-    /// `None` until the rows first change.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub row_roles: Option<RowRoles>,
     #[serde(default)]
     pub row_regions: RowRegions,
     /// Sorted by ID.
@@ -100,11 +96,8 @@ pub struct NodeRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPlacement {
     pub epoch: ShardEpoch,
-    /// The replicas of the [active rows](crate::rows), which vote, in the order of their rows.
+    /// The voting replicas, indexed by row.
     pub replicas: Vec<NodeId>,
-    /// The replicas of the other rows, which only copy blocks, in the same order.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub learners: Vec<NodeId>,
     /// A node that copies the shard without voting, to replace the replica of its own row.
     pub joining: Option<NodeId>,
     /// A former replica that keeps and serves its data until the watermark passes the move.
@@ -199,19 +192,7 @@ pub enum AdminCommand {
     },
     /// Governs the blocks that are cut after it. See [`crate::early_cuts`].
     SetMinBlockInterval(Duration),
-    /// Has one name for each row, in the order of the rows.
     SetRowRegions(RowRegions),
-    /// Admits the nodes of one new row, as a learner.
-    AddRow {
-        nodes: Vec<NodeRecord>,
-        region: Option<String>,
-    },
-    /// Makes the rows learners, then drops them and their nodes from the configuration. It skips a row
-    /// that has none of `nodes`, so a delayed copy cannot remove a later row of the same number.
-    RemoveRows {
-        rows: RowSet,
-        nodes: Vec<NodeId>,
-    },
 }
 
 /// The rejection of [`AdminCommand::AddNode`]. `node add` recognizes this text, so it cannot change.
@@ -245,7 +226,6 @@ impl ClusterConfig {
                 .iter()
                 .map(|row| row[shard.to_index() * row.len() / shard_count.to_usize()])
                 .collect(),
-            learners: Vec::new(),
             joining: None,
             leaving: None,
         };
@@ -254,7 +234,6 @@ impl ClusterConfig {
             version: 0,
             block_interval,
             row_count,
-            row_roles: None,
             row_regions: RowRegions::default(),
             shards: shard_count.iter_shards().map(place_shard).collect(),
             nodes,
@@ -342,6 +321,23 @@ impl ClusterConfig {
         (self.shards.len() * usize::from(self.row_count)).div_ceil(self.nodes.len())
     }
 
+    /// Returns how many replicas of a shard make a majority.
+    pub fn get_quorum_size(&self) -> usize {
+        usize::from(self.row_count) / 2 + 1
+    }
+
+    /// Returns whether the replicas of `shard` for which `is_counted` holds are a majority.
+    pub fn has_quorum(&self, shard: ShardId, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let replicas = self.get_placement(shard).replicas.iter();
+        replicas.filter(|&&node| is_counted(node)).count() >= self.get_quorum_size()
+    }
+
+    /// Yields each shard with its voting replica in `row`.
+    pub fn iter_row_replicas(&self, row: u8) -> impl Iterator<Item = (ShardId, NodeId)> + '_ {
+        let replicas = self.shards.iter().map(move |it| it.replicas[usize::from(row)]);
+        self.get_shard_count().iter_shards().zip(replicas)
+    }
+
     pub fn is_certificate_revoked(&self, principal: &Principal) -> bool {
         match principal {
             Principal::Node(id) => self.find_node(*id).is_none(),
@@ -379,8 +375,7 @@ impl ClusterConfig {
 impl ShardPlacement {
     /// Yields every node that stores the shard, voting replicas first.
     pub fn iter_holders(&self) -> impl Iterator<Item = NodeId> + Clone + '_ {
-        let learners = self.learners.iter().copied();
-        self.replicas.iter().copied().chain(self.leaving).chain(self.joining).chain(learners)
+        self.replicas.iter().copied().chain(self.leaving).chain(self.joining)
     }
 
     pub fn has_holder(&self, node: NodeId) -> bool {

@@ -30,7 +30,6 @@ pub mod positional;
 pub mod regions;
 mod response_size;
 pub mod routes;
-pub mod rows;
 pub mod rules;
 pub mod status;
 pub mod timing;

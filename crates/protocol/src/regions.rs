@@ -1,42 +1,26 @@
 //! The region of each row. A row lies in one region, because its nodes exchange every round.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
-
-use crate::rows::RowSet;
 
 /// With fewer regions, one of them has a majority of the rows in any placement.
 pub const MIN_REDUNDANT_REGION_COUNT: usize = 3;
 const MAX_NAME_BYTES: usize = 64;
 
-/// Indexed by row. It is empty if the operator has named no region. A removed row has an empty name.
+/// Indexed by row. It is empty if the operator has named no region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowRegions(pub Vec<String>);
 
 impl RowRegions {
     pub fn find_region(&self, row: u8) -> Option<&str> {
-        self.0.get(usize::from(row)).map(String::as_str).filter(|name| !name.is_empty())
-    }
-
-    pub fn set_region(&mut self, row: u8, name: &str) {
-        self.0.resize(self.0.len().max(usize::from(row) + 1), String::new());
-        name.clone_into(&mut self.0[usize::from(row)]);
-    }
-
-    pub fn retain_rows(&mut self, rows: RowSet) {
-        (0..).zip(&mut self.0).filter(|(row, _)| !rows.contains(*row)).for_each(|it| it.1.clear());
-        while self.0.pop_if(|name| name.is_empty()).is_some() {}
-    }
-
-    pub fn count_regions(&self, rows: RowSet) -> usize {
-        BTreeSet::from_iter(rows.iter().filter_map(|row| self.find_region(row))).len()
+        self.0.get(usize::from(row)).map(String::as_str)
     }
 
     /// Returns each name once, sorted.
     pub fn list_regions(&self) -> Vec<&str> {
-        let names = self.0.iter().map(String::as_str).filter(|name| !name.is_empty());
-        BTreeSet::from_iter(names).into_iter().collect()
+        let mut regions = Vec::from_iter(self.0.iter().map(String::as_str));
+        regions.sort_unstable();
+        regions.dedup();
+        regions
     }
 
     pub fn list_rows(&self, region: &str) -> Vec<u8> {
@@ -56,16 +40,15 @@ impl RowRegions {
         })
     }
 
-    pub fn validate_placement(&self, rows: RowSet) -> Result<(), String> {
-        let row_count = rows.len();
-        if rows.iter().any(|row| self.find_region(row).is_none()) {
+    pub fn validate_placement(&self, row_count: u8) -> Result<(), String> {
+        if self.0.len() != usize::from(row_count) {
             return Err(format!(
                 "expected a region for each of {row_count} rows, got {:?}",
                 self.0
             ));
         }
         let regions = self.list_regions();
-        let has_majority = |region: &&&str| self.list_rows(region).len() * 2 > row_count;
+        let has_majority = |region: &&&str| self.list_rows(region).len() * 2 > self.0.len();
         match regions.iter().find(has_majority) {
             Some(region) if regions.len() >= MIN_REDUNDANT_REGION_COUNT => Err(format!(
                 "region {region} would have a majority of the {row_count} rows, so its loss could \
@@ -84,8 +67,7 @@ mod tests {
     #[test]
     fn no_region_of_three_has_a_majority() {
         let validate_placement = |names: &str, row_count| {
-            RowRegions(names.split(' ').map(String::from).collect())
-                .validate_placement(RowSet::from_count(row_count))
+            RowRegions(names.split(' ').map(String::from).collect()).validate_placement(row_count)
         };
         assert!(validate_placement("a b c", 3).is_ok());
         assert!(validate_placement("a b a c b", 5).is_ok());

@@ -4,11 +4,33 @@ use mergeledger_types::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ClusterConfig;
-use crate::rows::RowSet;
 
 /// A round leaves its row only once this many replicas agree on it. With as many intact rows, no round
 /// waits for a row that has a substituted node.
 pub const CONFIRMING_ROW_COUNT: usize = 2;
+
+/// One bit per row number.
+#[derive(Clone, Copy)]
+pub struct RowSet(u8);
+
+impl RowSet {
+    /// Returns the rows below `row_count`.
+    pub fn from_count(row_count: u8) -> Self {
+        Self(1u8.unbounded_shl(row_count.into()).wrapping_sub(1))
+    }
+
+    pub fn exclude_row(self, row: u8) -> Self {
+        Self(self.0 & !1u8.unbounded_shl(row.into()))
+    }
+
+    pub fn contains(self, row: u8) -> bool {
+        self.exclude_row(row).0 != self.0
+    }
+
+    pub fn count_rows(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
 
 /// Sent with each cut, and used for that block. Routes never change a result, so they are not
 /// replicated: nodes that disagree on them lose only time.
@@ -27,7 +49,7 @@ impl Routes {
     /// Returns the rows without a substituted node, whose rounds never wait for another row.
     pub fn find_intact_rows(&self, config: &ClusterConfig) -> RowSet {
         let records = self.substituted_nodes.iter().filter_map(|&node| config.find_node(node));
-        config.get_row_roles().get_active_rows() - records.map(|record| record.row).collect()
+        records.fold(RowSet::from_count(config.row_count), |rows, it| rows.exclude_row(it.row))
     }
 
     /// Returns the node that sends the messages of `shard` to `row`: the row's own replica, or its
@@ -38,7 +60,7 @@ impl Routes {
     /// substitute, because the intact row's digest is already there: a round takes one hop, not two.
     pub fn find_sender(&self, config: &ClusterConfig, shard: ShardId, row: u8) -> NodeId {
         let replicas = &config.get_placement(shard).replicas;
-        let row_replica = config.find_row_replica(shard, row).expect("the row exists");
+        let row_replica = replicas[usize::from(row)];
         // The only node of a row sends to nobody, so its substitution only moves its clients.
         if !self.is_substituted(row_replica)
             || config.iter_row_replicas(row).all(|(_, node)| node == row_replica)
@@ -48,7 +70,7 @@ impl Routes {
         let intact_rows = self.find_intact_rows(config);
         let is_eligible = |&node: &NodeId| {
             let is_intact = config.find_node(node).is_some_and(|it| intact_rows.contains(it.row));
-            is_intact == (intact_rows.len() >= CONFIRMING_ROW_COUNT)
+            is_intact == (intact_rows.count_rows() >= CONFIRMING_ROW_COUNT)
         };
         let siblings = replicas.iter().copied().filter(|&node| !self.is_substituted(node));
         let mut senders = Vec::from_iter(siblings.clone().filter(is_eligible));

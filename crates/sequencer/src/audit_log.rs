@@ -67,13 +67,6 @@ fn describe_command(command: &AdminCommand) -> Option<(&'static str, String, Str
             ("add_node", node.id.to_string(), format!("row={} address={}", node.row, node.address))
         }
         AdminCommand::RemoveNode(node) => create_event("remove_node", node),
-        AdminCommand::AddRow { nodes, region } => {
-            let addresses = Vec::from_iter(nodes.iter().map(|node| node.address.as_str()));
-            let region = region.as_deref().unwrap_or_default();
-            let details = format!("region={region} addresses={}", addresses.join(","));
-            ("add_row", nodes.first()?.row.to_string(), details)
-        }
-        AdminCommand::RemoveRows { rows, .. } => create_event("remove_rows", rows),
         AdminCommand::DeclareNodeLost(node) => create_event("declare_node_lost", node),
         AdminCommand::SetRowRegions(regions) => {
             ("set_row_regions", "cluster".to_owned(), format!("{:?}", regions.0))

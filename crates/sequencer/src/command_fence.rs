@@ -60,11 +60,9 @@ fn find_subject(command: &AdminCommand) -> Option<Subject> {
     match command {
         AdminCommand::CreateToken(TokenRecord { name, .. })
         | AdminCommand::RevokeToken { name } => Some(Subject::Token(name.clone())),
-        AdminCommand::AddNode(_)
-        | AdminCommand::RemoveNode(_)
-        | AdminCommand::SetRowRegions(_)
-        | AdminCommand::AddRow { .. }
-        | AdminCommand::RemoveRows { .. } => Some(Subject::Nodes),
+        AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_) | AdminCommand::SetRowRegions(_) => {
+            Some(Subject::Nodes)
+        }
         AdminCommand::DeclareNodeLost(node) => Some(Subject::Registration(*node)),
         AdminCommand::SetIndexer { .. }
         | AdminCommand::AddIndexer(_)

@@ -2,17 +2,13 @@
 //!
 //! A rejected command changes nothing, and so does the repetition of an accepted one.
 
-mod rows;
-
+use mergeledger_protocol::rules::RulesVersion;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use mergeledger_protocol::config::{
     AdminCommand, Asset, CertificateRecord, NodeRecord, TokenRecord, describe_removed_node_id,
 };
 use mergeledger_protocol::index::{IndexerList, IndexerRecord};
-use mergeledger_protocol::regions::RowRegions;
-use mergeledger_protocol::rows::MAX_ROW_COUNT;
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{AssetId, NodeId, Scope};
 
 use crate::ownership::start_sealing;
@@ -25,6 +21,7 @@ const MAX_NAME_BYTES: usize = 255;
 /// Bounds each list of the configuration, which every node and client holds in memory.
 const MAX_LIST_LENGTH: usize = 10_000;
 const MAX_INDEXER_COUNT: usize = 256;
+const MAX_ROW_COUNT: usize = 5;
 
 /// The checks that need no state. They bound the size of a command before it enters the log.
 pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
@@ -49,18 +46,10 @@ pub(crate) fn validate_command(command: &AdminCommand) -> Result<(), String> {
         AdminCommand::AddNode(NodeRecord { address, .. }) => {
             validate_text("node address", address, MAX_NAME_BYTES)
         }
-        AdminCommand::SetRowRegions(regions) if regions.0.len() > MAX_ROW_COUNT.into() => {
+        AdminCommand::SetRowRegions(regions) if regions.0.len() > MAX_ROW_COUNT => {
             Err(format!("{} regions exceed the maximum of {MAX_ROW_COUNT} rows", regions.0.len()))
         }
         AdminCommand::SetRowRegions(regions) => regions.validate_names(),
-        AdminCommand::AddRow { nodes, region } => {
-            check_capacity("nodes", nodes)?;
-            for NodeRecord { address, .. } in nodes {
-                validate_text("node address", address, MAX_NAME_BYTES)?;
-            }
-            RowRegions(Vec::from_iter(region.clone())).validate_names()
-        }
-        AdminCommand::RemoveRows { nodes, .. } => check_capacity("nodes", nodes),
         AdminCommand::RemoveNode(_)
         | AdminCommand::SetIndexer { address: None }
         | AdminCommand::DeclareNodeLost(_)
@@ -151,9 +140,13 @@ pub(crate) fn execute_command(state: &mut State, command: &AdminCommand) -> Resu
             state.ownership.waive_head_check();
             Ok(())
         }
-        AdminCommand::SetRowRegions(names) => rows::set_row_regions(state, names),
-        AdminCommand::AddRow { nodes, region } => rows::add_row(state, nodes, region.as_deref()),
-        AdminCommand::RemoveRows { rows, nodes } => rows::start_row_removal(state, *rows, nodes),
+        AdminCommand::SetRowRegions(regions) => {
+            regions.validate_placement(state.config.row_count)?;
+            if state.config.row_regions != *regions {
+                state.edit_config().row_regions = regions.clone();
+            }
+            Ok(())
+        }
         AdminCommand::AddNode(record) => add_node(state, record),
         AdminCommand::RemoveNode(node) => start_node_removal(state, *node),
         AdminCommand::DeclareNodeLost(node) => {
@@ -244,36 +237,21 @@ fn create_token(state: &mut State, token: &TokenRecord) -> Result<(), String> {
 }
 
 fn add_node(state: &mut State, record: &NodeRecord) -> Result<(), String> {
-    let mut nodes = state.config.nodes.clone();
-    insert_node(state, &mut nodes, record)?;
-    let roles = state.config.get_row_roles();
-    if !(roles.all - roles.removing).contains(record.row) {
-        let rows = roles.all - roles.removing;
-        return Err(format!("row {} is not one of the rows {rows}", record.row));
-    }
-    if nodes.len() > state.config.nodes.len() {
-        state.edit_config().nodes = nodes;
-    }
-    Ok(())
-}
-
-/// Does nothing if `nodes` has `record`.
-fn insert_node(
-    state: &State,
-    nodes: &mut Vec<NodeRecord>,
-    record: &NodeRecord,
-) -> Result<(), String> {
-    let NodeRecord { id, address, .. } = record;
+    let NodeRecord { id, row, address, .. } = record;
     if state.removed_nodes.contains(id) || state.removing_nodes.contains(id) {
         return Err(describe_removed_node_id(*id));
     }
-    match nodes.iter().find(|other| other.id == *id || other.address == *address) {
+    if *row >= state.config.row_count {
+        return Err(format!("row {row} is not below the row count {}", state.config.row_count));
+    }
+    match state.config.nodes.iter().find(|other| other.id == *id || other.address == *address) {
         Some(existing) if existing == record => Ok(()),
         Some(NodeRecord { id, row, address, .. }) => {
             Err(format!("node {id} already exists in row {row} with address {address}"))
         }
         None => {
-            check_capacity("nodes", nodes)?;
+            check_capacity("nodes", &state.config.nodes)?;
+            let nodes = &mut state.edit_config().nodes;
             nodes.insert(nodes.partition_point(|other| other.id < *id), record.clone());
             Ok(())
         }
@@ -287,12 +265,15 @@ fn start_node_removal(state: &mut State, node: NodeId) -> Result<(), String> {
     let row = state.config.find_node(node).ok_or_else(|| describe_unknown_node(node))?.row;
     let can_take_over =
         |other: &NodeRecord| other.id != node && other.row == row && other.accepts_replicas;
-    if !state.config.nodes.iter().any(can_take_over) {
+    if row < state.config.row_count && !state.config.nodes.iter().any(can_take_over) {
         return Err(format!(
             "node {node} is the last node of row {row} that accepts replicas; add another first"
         ));
     }
-    state.mark_nodes_removing(|record| record.id == node);
+    state.removing_nodes.insert(node);
+    for record in state.edit_config().nodes.iter_mut().filter(|record| record.id == node) {
+        record.accepts_replicas = false;
+    }
     Ok(())
 }
 

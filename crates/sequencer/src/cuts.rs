@@ -175,13 +175,11 @@ fn iter_votes<'a>(
 /// Returns no digests if the watermark does not rise.
 fn compute_watermark(state: &State, reports: &ReportTable) -> (BlockNumber, Vec<ShardDigest>) {
     let mut votes = vec![Vec::new(); state.config.shards.len()];
-    for (node, report) in iter_votes(state, reports) {
-        let mut replicas = state.config.iter_active_replicas(report.shard);
-        let row = replicas.find(|&(_, replica)| replica == node).map(|(row, _)| row);
-        votes[report.shard.to_index()].extend(row.map(|row| (row, report)));
+    for (_, report) in iter_votes(state, reports) {
+        votes[report.shard.to_index()].push(report);
     }
     let blocks = (state.watermark.0 + 1..=state.last_block.0).map(BlockNumber);
-    find_agreed_block(blocks, &votes, state.config.get_row_roles())
+    find_agreed_block(blocks, &votes, state.config.get_quorum_size())
         .unwrap_or((state.watermark, Vec::new()))
 }
 

@@ -11,7 +11,6 @@ use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, Shar
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::flow::ClusterLoad;
 use mergeledger_protocol::routes::Routes;
-use mergeledger_protocol::rows::{RowSet, RowStep};
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
     BlockNumber, ClusterId, Lineage, NodeId, Principal, Role, ShardCount, ShardId,
@@ -70,8 +69,6 @@ pub(crate) fn create_entries() -> Vec<Entry> {
         Entry::RecordHead(11),
         Entry::RecordAudit(BlockNumber(3)),
         Entry::EndLedger(LedgerEnd::Sealed { block: BlockNumber(4) }),
-        Entry::ChangeRows(RowStep::Start(RowSet(7))),
-        Entry::SetSilentRows(RowSet(24)),
     ]
 }
 
@@ -90,8 +87,8 @@ fn create_archive_vote() -> ArchiveVote {
 pub(crate) fn create_final_state() -> State {
     let mut state = create_initial_state();
     state.last_block = BlockNumber(4);
-    // Other tests continue this state's streams, and no cut follows an end.
-    let entries = create_entries().into_iter().take_while(|it| !matches!(it, Entry::EndLedger(_)));
+    // Other tests continue this state, and no cut follows an end.
+    let entries = create_entries().into_iter().filter(|it| !matches!(it, Entry::EndLedger(_)));
     entries.for_each(|entry| state.apply_entry(&entry));
     state
 }

@@ -293,9 +293,7 @@ impl Leader {
             return;
         }
         let routes = self.routes.get_routes();
-        let loads = self.reports.list_recent_loads(context, |node| {
-            !routes.is_substituted(node) && !self.state.config.is_in_learner_row(node)
-        });
+        let loads = self.reports.list_recent_loads(context, |node| !routes.is_substituted(node));
         self.distributor.cluster_load = ClusterLoad::from_reports(&loads);
         self.routes.update_routes(context, &self.state, &self.reports);
         self.distributor.routes = Arc::clone(self.routes.get_routes());

@@ -35,8 +35,6 @@ pub struct SequencerLimits {
     pub voter_replacement_timeout: Duration,
     /// The same time, after which a node's replicas are re-created on other nodes.
     pub rereplication_timeout: Duration,
-    /// The same time for every node of a row, after which the row may lose its vote.
-    pub demotion_timeout: Duration,
     /// No move starts for this long after a node was added or removed, so that a series of such
     /// commands is planned as a whole and the shard ranges stay contiguous.
     pub rebalancing_delay: Duration,
@@ -72,10 +70,6 @@ pub struct SequencerLimits {
     /// simulation detects it. See `journal/heads-and-seals.md`.
     #[cfg(feature = "planted-bugs")]
     pub leader_accepts_any_head: bool,
-    /// A planted bug: a joint configuration ends before the target rows have the earlier blocks. Turn
-    /// it on only to show that a simulation detects it. See `journal/changing-rows.md`.
-    #[cfg(feature = "planted-bugs")]
-    pub quorum_changes_at_once: bool,
 }
 
 impl Default for SequencerLimits {
@@ -91,7 +85,6 @@ impl Default for SequencerLimits {
             request_timeout: Duration::from_secs(10),
             voter_replacement_timeout: Duration::from_secs(10),
             rereplication_timeout: Duration::from_secs(300),
-            demotion_timeout: Duration::from_secs(60),
             rebalancing_delay: Duration::from_secs(2),
             min_cut_window_block_count: 8,
             cut_window_duration: Duration::from_millis(1600),
@@ -109,8 +102,6 @@ impl Default for SequencerLimits {
             restarted_voter_votes_at_once: false,
             #[cfg(feature = "planted-bugs")]
             leader_accepts_any_head: false,
-            #[cfg(feature = "planted-bugs")]
-            quorum_changes_at_once: false,
         }
     }
 }

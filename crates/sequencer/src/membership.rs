@@ -86,8 +86,8 @@ pub(crate) fn is_majority(count: usize, total_count: usize) -> bool {
     count * 2 > total_count
 }
 
-/// Returns 5 of `candidates` that are spread evenly over the active rows, or else 3, or else 1. With
-/// 3 or more rows, no row has a majority of them. The result is sorted.
+/// Returns 5 of `candidates` that are spread evenly over the rows, or else 3, or else 1. With 3 or
+/// more rows, no row has a majority of them. The result is sorted.
 ///
 /// A lower rank is preferred. Among equal ranks, a node that shares no shard with an earlier choice
 /// is, so that the voters' extra work does not delay every replica of one shard.
@@ -95,14 +95,12 @@ pub(crate) fn select_voters<Rank: Ord>(
     candidates: &[(Rank, &NodeRecord)],
     config: &ClusterConfig,
 ) -> Vec<NodeId> {
-    let rows = config.get_row_roles().get_active_rows();
     let try_voter_count = |voter_count: usize| {
-        let row_limit = voter_count.div_ceil(rows.len().max(1));
+        let row_limit = voter_count.div_ceil(usize::from(config.row_count.max(1)));
         let (mut voters, mut siblings) = (Vec::<&NodeRecord>::new(), BTreeSet::new());
         for _ in 0..voter_count {
             let is_eligible = |record: &NodeRecord| {
-                rows.contains(record.row)
-                    && voters.iter().all(|voter| voter.id != record.id)
+                voters.iter().all(|voter| voter.id != record.id)
                     && voters.iter().filter(|voter| voter.row == record.row).count() < row_limit
             };
             let (_, voter) = (candidates.iter().filter(|(_, record)| is_eligible(record)))

@@ -1,12 +1,7 @@
-//! The leader's decisions on replica moves, on the rows' roles, and on dropping removed nodes.
+//! The leader's decisions on replica moves and on dropping removed nodes.
 //!
 //! Every decision is derived from the replicated state and the latest reports, so a new leader
 //! resumes all moves. A shard has at most one move at a time, and a move stays within its row.
-
-#[cfg(test)]
-mod row_model;
-mod row_policy;
-mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +9,6 @@ use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::status::PendingMoves;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
-use self::rows::{RowPlanner, add_row_changes, plan_silent_rows};
 use crate::context::Context;
 use crate::rebalancing::{MovePlanner, PlannedMove, find_joining_node, is_replaced};
 use crate::reports::ReportTable;
@@ -30,7 +24,6 @@ pub(crate) struct Placement {
     rebalancing_time: MonotonicTime,
     /// The watermark at the last switch, and the time until which further switches wait for its rise.
     last_switch: Option<(BlockNumber, MonotonicTime)>,
-    rows: RowPlanner,
 }
 
 impl Placement {
@@ -44,12 +37,7 @@ impl Placement {
         state: &State,
         reports: &ReportTable,
     ) -> Vec<Entry> {
-        if let Some(step) = self.rows.plan_step(context, state, reports) {
-            tracing::info!(?step, roles = ?state.config.get_row_roles(), "changing the rows");
-            return vec![Entry::ChangeRows(step)];
-        }
         let mut entries = advance_moves(context, state, reports);
-        entries.extend(plan_silent_rows(context, state, reports).map(Entry::SetSilentRows));
         // Without a spare replica, a switch holds the watermark until the destination has caught
         // up. The wait is bounded, because a shard may need its switch to regain a majority.
         let is_switch = |entry: &Entry| matches!(entry, Entry::Move(_, MoveStep::Switch));
@@ -80,9 +68,7 @@ impl Placement {
         reports: &ReportTable,
     ) -> PendingMoves {
         let is_unreachable = |node| !reports.can_write(context, node);
-        let mut moves = MovePlanner { config: &state.config }.count_pending_moves(is_unreachable);
-        add_row_changes(&mut moves, context, state, reports);
-        moves
+        MovePlanner { config: &state.config }.count_pending_moves(is_unreachable)
     }
 }
 
@@ -123,8 +109,7 @@ fn start_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec<E
         |node| reports.is_down(context, state, node, context.limits.rereplication_timeout);
     let mut started_shards = BTreeSet::new();
     let mut entries = Vec::new();
-    let roles = config.get_row_roles();
-    for row in (roles.all - (roles.removing & roles.get_learner_rows())).iter() {
+    for row in 0..config.row_count {
         let mut move_counts = count_current_moves(config, row);
         for PlannedMove { shard, source, destination } in planner.plan_row_moves(row, is_down) {
             let placement = config.get_placement(shard);
@@ -151,9 +136,9 @@ fn start_moves(context: &Context, state: &State, reports: &ReportTable) -> Vec<E
 /// Returns the number of the current moves of `row` in which each node takes part.
 fn count_current_moves(config: &ClusterConfig, row: u8) -> BTreeMap<NodeId, usize> {
     let mut move_counts = BTreeMap::new();
-    for (shard, source) in config.iter_row_replicas(row) {
-        if let Some(destination) = find_joining_node(config, shard, row) {
-            for node in [source, destination] {
+    for placement in &config.shards {
+        if let Some(destination) = find_joining_node(config, placement, row) {
+            for node in [placement.replicas[usize::from(row)], destination] {
                 *move_counts.entry(node).or_default() += 1;
             }
         }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::config::{ClusterConfig, ShardPlacement};
 use mergeledger_protocol::status::PendingMoves;
 use mergeledger_types::{NodeId, ShardId};
 
@@ -34,8 +34,11 @@ impl MovePlanner<'_> {
             .map(|record| record.id)
             .filter(|&node| !is_replaced(config, node, &is_down))
             .collect();
-        let get_owner = |(shard, node)| find_joining_node(config, shard, row).unwrap_or(node);
-        let owners: Vec<_> = config.iter_row_replicas(row).map(get_owner).collect();
+        let get_owner = |placement: &ShardPlacement| {
+            find_joining_node(config, placement, row)
+                .unwrap_or(placement.replicas[usize::from(row)])
+        };
+        let owners: Vec<_> = config.shards.iter().map(get_owner).collect();
         let mut free_slots = self.compute_quotas(&owners, &nodes);
         let mut surplus_shards = Vec::new();
         for (shard, &owner) in config.get_shard_count().iter_shards().zip(&owners) {
@@ -59,7 +62,7 @@ impl MovePlanner<'_> {
         let mut move_count =
             shards.flat_map(|shard| [shard.joining, shard.leaving]).flatten().count();
         let mut destinations = BTreeSet::new();
-        for row in self.config.get_row_roles().all.iter() {
+        for row in 0..self.config.row_count {
             let mut moves = self.plan_row_moves(row, |_| false);
             if moves.iter().any(|planned| is_blocked(&planned)) {
                 destinations
@@ -100,9 +103,12 @@ pub(crate) fn is_replaced(
     config.row_count > 1 && is_down(node)
 }
 
-pub(crate) fn find_joining_node(config: &ClusterConfig, shard: ShardId, row: u8) -> Option<NodeId> {
-    let joining = config.get_placement(shard).joining;
-    joining.filter(|&node| config.find_node(node).is_some_and(|record| record.row == row))
+pub(crate) fn find_joining_node(
+    config: &ClusterConfig,
+    placement: &ShardPlacement,
+    row: u8,
+) -> Option<NodeId> {
+    placement.joining.filter(|&node| config.find_node(node).is_some_and(|record| record.row == row))
 }
 
 #[cfg(test)]

@@ -45,8 +45,7 @@ fn select_desired_voters(context: &Context, state: &State, reports: &ReportTable
     // That node cannot join. A smaller group suffices if it survives as many failed rows.
     candidates.retain(|(_, record)| is_available(record.id));
     let available_voters = select_voters(&candidates, &state.config);
-    let row_counts = state.config.get_row_roles().iter_majority_sets().map(|rows| rows.len());
-    let min_count = row_counts.fold(MIN_REDUNDANT_VOTER_COUNT, usize::max);
+    let min_count = usize::from(state.config.row_count).max(MIN_REDUNDANT_VOTER_COUNT);
     if available_voters.len() >= min_count { available_voters } else { voters }
 }
 

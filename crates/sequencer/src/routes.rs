@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_protocol::routes::{CONFIRMING_ROW_COUNT, Routes};
-use mergeledger_protocol::rows::{MAX_ROW_COUNT, RowSet};
+use mergeledger_protocol::routes::{CONFIRMING_ROW_COUNT, Routes, RowSet};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use crate::context::Context;
@@ -92,7 +91,7 @@ impl RoutePlanner {
     }
 
     pub fn update_routes(&mut self, context: &Context, state: &State, reports: &ReportTable) {
-        let rows = state.config.get_row_roles().get_active_rows().iter();
+        let rows = 0..state.config.row_count;
         let shards_by_row = Vec::from_iter(rows.clone().map(|row| list_row_shards(row, state)));
         let get_age = |&node: &NodeId| reports.get_report_age(context, node);
         // The median row has not failed, because a majority of the rows is up.
@@ -236,12 +235,12 @@ impl RoutePlanner {
             let row_size = members.values().filter(|member| member.row == row).count();
             (row_size * context.limits.max_substituted_percent).div_ceil(100)
         };
-        let mut free_counts: Vec<_> = (0..MAX_ROW_COUNT).map(count_slots).collect();
+        let mut free_counts: Vec<_> = (0..config.row_count).map(count_slots).collect();
         let mut selected = BTreeSet::new();
-        let mut intact_rows = config.get_row_roles().get_active_rows();
+        let mut intact_rows = RowSet::from_count(config.row_count);
         let median_delay = find_lower_median(members.values().filter_map(|member| member.delay));
         for (&node, member) in candidates {
-            let remaining_rows = intact_rows - RowSet::from_row(member.row);
+            let remaining_rows = intact_rows.exclude_row(member.row);
             let hop_delay = compute_hop_delay(remaining_rows, context)
                 - compute_hop_delay(intact_rows, context);
             if hop_delay > config.get_timing().control_period / MIN_DELAY_DIVISOR
@@ -288,7 +287,7 @@ impl RoutePlanner {
 
 /// Returns what the hops between rows add to a block's second execution. See [`Routes::find_sender`].
 fn compute_hop_delay(intact_rows: RowSet, context: &Context) -> Duration {
-    let hop_count = CONFIRMING_ROW_COUNT.saturating_sub(intact_rows.len()) as u32;
+    let hop_count = CONFIRMING_ROW_COUNT.saturating_sub(intact_rows.count_rows()) as u32;
     context.max_round_trip / 2 * hop_count * ROUND_COUNT
 }
 

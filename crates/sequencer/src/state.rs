@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::{ArchiveState, ArchiveVote, CheckpointVote, LedgerEnd};
-use mergeledger_protocol::config::{AdminCommand, ClusterConfig, NodeRecord, ShardPlacement};
+use mergeledger_protocol::config::{AdminCommand, ClusterConfig, ShardPlacement};
 use mergeledger_protocol::cut::{Cut, StreamId, StreamRange};
 use mergeledger_protocol::digest::ShardDigest;
-use mergeledger_protocol::rows::{RowRoles, RowSet, RowStep};
 use mergeledger_protocol::rules::{RulesActivation, RulesVersion};
 use mergeledger_protocol::{DecodeError, extensible, positional};
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
@@ -44,7 +43,7 @@ pub(crate) struct LogPosition {
 /// Encoded by name, so a new field needs `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    /// Changes nothing. Releases up to 0.4.0 proposed one for each read barrier.
+    /// Changes nothing. Its commit shows that the proposer still led.
     Barrier,
     Cut {
         cut: Arc<Cut>,
@@ -78,8 +77,6 @@ pub(crate) enum Entry {
     /// The leader's audit has found this block restorable.
     RecordAudit(BlockNumber),
     EndLedger(LedgerEnd),
-    ChangeRows(RowStep),
-    SetSilentRows(RowSet),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,12 +155,6 @@ pub(crate) struct State {
     pub ancestry: Ancestry,
     #[serde(default)]
     pub ownership: Ownership,
-    /// The last block that was cut before the newest joint configuration of the rows.
-    #[serde(default)]
-    pub row_change_block: BlockNumber,
-    /// The block time at which each silent row was recorded, so that a new leader continues its timeout.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub row_silence_micros: BTreeMap<u8, u64>,
 }
 
 impl State {
@@ -191,8 +182,6 @@ impl State {
             stream_positions: BTreeMap::new(),
             ancestry: Ancestry::default(),
             ownership: Ownership::default(),
-            row_change_block: BlockNumber(0),
-            row_silence_micros: BTreeMap::new(),
         }
     }
 
@@ -259,13 +248,6 @@ impl State {
             Entry::ChangeMembership(membership) => self.membership = membership.clone(),
             Entry::RaiseBallotFloor(ballot) => self.ballot_floor = self.ballot_floor.max(*ballot),
             Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
-            Entry::SetSilentRows(rows) => {
-                self.row_silence_micros.retain(|&row, _| rows.contains(row));
-                for row in rows.iter() {
-                    self.row_silence_micros.entry(row).or_insert(self.last_timestamp_micros);
-                }
-            }
-            Entry::ChangeRows(step) => self.apply_row_step(*step),
             Entry::DropNode(node) => self.drop_node(*node),
             Entry::ArchiveVotes(votes) => apply_votes(self, votes),
             Entry::CheckpointVotes(votes) => apply_checkpoint_votes(self, votes),
@@ -357,16 +339,15 @@ impl State {
     fn apply_move_step(&mut self, shard: ShardId, step: MoveStep) {
         let config = self.edit_config();
         let Some(placement) = config.shards.get(shard.to_index()) else { return };
-        let source = (placement.joining)
-            .and_then(|node| config.find_row_replica(shard, config.find_node(node)?.row));
-        let ShardPlacement { replicas, learners, joining, leaving, .. } =
+        let joining_row =
+            placement.joining.and_then(|node| config.find_node(node)).map(|node| node.row);
+        let ShardPlacement { replicas, joining, leaving, .. } =
             &mut config.shards[shard.to_index()];
         match step {
             MoveStep::Start { destination } => *joining = Some(destination),
             MoveStep::Cancel => *joining = None,
             MoveStep::Switch => {
-                let replica =
-                    replicas.iter_mut().chain(learners).find(|node| Some(**node) == source);
+                let replica = joining_row.and_then(|row| replicas.get_mut(usize::from(row)));
                 let (Some(replica), Some(destination)) = (replica, joining.take()) else { return };
                 *leaving = Some(std::mem::replace(replica, destination));
                 self.switch_blocks.insert(shard, self.last_block);
@@ -376,33 +357,6 @@ impl State {
                 *leaving = None;
                 self.switch_blocks.remove(&shard);
             }
-        }
-    }
-
-    fn apply_row_step(&mut self, step: RowStep) {
-        match step {
-            RowStep::Start(_) => self.row_change_block = self.last_block,
-            RowStep::Drop(row) => {
-                self.row_silence_micros.remove(&row);
-                self.mark_nodes_removing(|record| record.row == row)
-            }
-            RowStep::Cancel | RowStep::Finish => {}
-        }
-        self.change_row_roles(self.config.get_row_roles().apply_step(step));
-    }
-
-    /// The new epochs discard every report, and make writers certify their uncut entries again.
-    pub fn change_row_roles(&mut self, roles: RowRoles) {
-        self.config.get_shard_count().iter_shards().for_each(|shard| self.raise_epoch(shard));
-        self.edit_config().set_row_roles(roles);
-    }
-
-    pub fn mark_nodes_removing(&mut self, is_selected: impl Fn(&NodeRecord) -> bool) {
-        self.edit_config();
-        let records = Arc::make_mut(&mut self.config).nodes.iter_mut();
-        for record in records.filter(|record| is_selected(record)) {
-            record.accepts_replicas = false;
-            self.removing_nodes.insert(record.id);
         }
     }
 

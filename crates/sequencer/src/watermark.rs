@@ -2,30 +2,30 @@
 
 use mergeledger_protocol::cut::ReplicaReport;
 use mergeledger_protocol::digest::ShardDigest;
-use mergeledger_protocol::rows::RowRoles;
 use mergeledger_types::BlockNumber;
 
 /// Returns the last of `blocks` that has such majorities, and each shard's digest of it.
-/// `votes` has the rows and reports of each shard's active replicas.
+/// `votes` has the reports of each shard's active replicas.
 pub(crate) fn find_agreed_block(
     blocks: impl DoubleEndedIterator<Item = BlockNumber>,
-    votes: &[Vec<(u8, &ReplicaReport)>],
-    roles: RowRoles,
+    votes: &[Vec<&ReplicaReport>],
+    quorum_size: usize,
 ) -> Option<(BlockNumber, Vec<ShardDigest>)> {
     blocks.rev().find_map(|block| {
-        let digests = votes.iter().map(|reports| find_majority_digest(reports, block, roles));
+        let digests = votes.iter().map(|reports| find_majority_digest(reports, block, quorum_size));
         Some((block, digests.collect::<Option<_>>()?))
     })
 }
 
 fn find_majority_digest(
-    reports: &[(u8, &ReplicaReport)],
+    reports: &[&ReplicaReport],
     block: BlockNumber,
-    roles: RowRoles,
+    quorum_size: usize,
 ) -> Option<ShardDigest> {
-    let votes = reports.iter().filter_map(|(row, report)| Some((*row, report.find_digest(block)?)));
-    let collect_rows = |digest| votes.clone().filter(|it| it.1 == digest).map(|it| it.0).collect();
-    votes.clone().map(|(_, digest)| digest).find(|&digest| roles.is_quorum(collect_rows(digest)))
+    let digests = reports.iter().filter_map(|report| report.find_digest(block));
+    digests
+        .clone()
+        .find(|&digest| digests.clone().filter(|&it| it == digest).count() >= quorum_size)
 }
 
 #[cfg(test)]
@@ -51,8 +51,8 @@ mod tests {
     fn check_agreement(shards: &[&[&[u64]]], expected: Option<(u64, Vec<u64>)>) {
         let reports =
             Vec::from_iter(shards.iter().map(|it| Vec::from_iter(it.iter().map(create_report))));
-        let votes = Vec::from_iter(reports.iter().map(|it| Vec::from_iter((0..).zip(it))));
-        let actual = find_agreed_block((1..=3).map(BlockNumber), &votes, RowRoles::new(3))
+        let votes = Vec::from_iter(reports.iter().map(Vec::from_iter));
+        let actual = find_agreed_block((1..=3).map(BlockNumber), &votes, 2)
             .map(|(block, digests)| (block.0, digests.iter().map(|it| it.state).collect()));
         assert_eq!(actual, expected);
     }

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use mergeledger_protocol::rows::RowSet;
 use mergeledger_types::NodeId;
 
 use crate::Cluster;
@@ -65,11 +64,6 @@ impl DataLossBudget {
             cluster,
         ));
         faulty.extend(&latent);
-        // Any three rows may vote later, and nobody knows of latent faults.
-        let latent_rows = RowSet::from_iter(latent.iter().map(|&it| cluster.get_record(it).row));
-        if cluster.may_change_rows() && latent_rows.len() > 1 {
-            return false;
-        }
         self.voter_sets.extend(cluster.list_voter_sets());
         let keeps_majority = |voters: &Vec<NodeId>| has_voter_majority(voters, &faulty, &latent);
         if !is_minority(&faulty, &latent, cluster) || !self.voter_sets.iter().all(keeps_majority) {
@@ -91,9 +85,8 @@ pub(crate) fn is_minority(
     let config = cluster.get_config();
     let has_row_majority = |nodes: &mut dyn Iterator<Item = NodeId>| {
         let lost_nodes = nodes.filter(|node| lost.contains(node));
-        let rows: RowSet = lost_nodes.map(|node| cluster.get_record(node).row).collect();
-        let roles = config.get_row_roles();
-        roles.is_quorum(roles.all - rows)
+        let rows: BTreeSet<_> = lost_nodes.map(|node| cluster.get_record(node).row).collect();
+        rows.len() < config.get_quorum_size()
     };
     // A move can put any two nodes of different rows into one shard.
     let has_shard_majorities = if cluster.may_move_replicas() {
@@ -125,5 +118,7 @@ fn set_membership(set: &mut BTreeSet<NodeId>, node: NodeId, is_member: bool) {
 }
 
 fn list_row_nodes(row: Option<u8>, cluster: &Cluster) -> Vec<NodeId> {
-    cluster.list_row_nodes(RowSet::from_iter(row))
+    let mut nodes = cluster.list_nodes();
+    nodes.retain(|&node| Some(cluster.get_record(node).row) == row);
+    nodes
 }

@@ -50,6 +50,6 @@ pub use outage::{MAX_OUTAGE_LATENCY, NORMAL_LATENCY};
 pub use parameters::ClusterParameters;
 pub use probes::{Probe, ProbeCounts};
 pub use runner::{Failure, SweepReport, sweep_seeds};
-pub use simulation::{RunReport, SeedClass, run_modified_seed, run_row_seed, run_seed};
+pub use simulation::{RunReport, SeedClass, run_modified_seed, run_seed};
 pub use traffic::create_asset_command;
 pub use wallet_simulation::run_wallet_seed;

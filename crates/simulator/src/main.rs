@@ -6,8 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use mergeledger_simulator::{
-    ClusterParameters, SeedClass, run_modified_seed, run_row_seed, run_seed, run_wallet_seed,
-    sweep_seeds,
+    ClusterParameters, SeedClass, run_modified_seed, run_seed, run_wallet_seed, sweep_seeds,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -33,9 +32,6 @@ struct Arguments {
     /// Runs holds, settlements and restores instead of the default workload.
     #[arg(long, conflicts_with_all = ["archive_loss", "only"])]
     wallet: bool,
-    /// Adds, removes, demotes and promotes rows in every run.
-    #[arg(long, conflicts_with_all = ["archive_loss", "wallet"])]
-    rows: bool,
     /// Skips the seeds outside this class. May be repeated.
     #[arg(long, value_name = "CLASS")]
     only: Vec<SeedClass>,
@@ -54,7 +50,6 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let run_seed = |seed| match arguments.archive_loss {
         _ if arguments.wallet => run_wallet_seed(seed),
-        _ if arguments.rows => run_row_seed(seed),
         true => run_modified_seed(seed, ClusterParameters::maximize_archive_loss),
         false => run_seed(seed),
     };

@@ -1,11 +1,8 @@
 //! Draws random faults, each with its repair, from a subset of kinds that the seed chooses.
 
-mod rows;
-
 use std::time::Duration;
 
 use mergeledger_node::Lane;
-use mergeledger_protocol::rows::RowSet;
 use mergeledger_types::NodeId;
 
 use crate::data_loss::DataLossBudget;
@@ -34,9 +31,6 @@ enum FaultKind {
     AddNode,
     RemoveNode,
     DestroyNode,
-    AddRow,
-    RemoveRows,
-    RowOutage,
 }
 
 const MAX_WEIGHTS: [(FaultKind, u64); 14] = [
@@ -58,15 +52,12 @@ const MAX_WEIGHTS: [(FaultKind, u64); 14] = [
 
 const MAX_MEMBERSHIP_WEIGHTS: [(FaultKind, u64); 3] =
     [(FaultKind::AddNode, 4), (FaultKind::RemoveNode, 4), (FaultKind::DestroyNode, 3)];
-const ROW_WEIGHTS: [(FaultKind, u64); 3] =
-    [(FaultKind::AddRow, 4), (FaultKind::RemoveRows, 2), (FaultKind::RowOutage, 3)];
 const OPERATOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 enum Step {
     DrawFault,
     DrawArchiveFault,
     DrawWrongData,
-    DrawRowChange,
     PollOperator,
     Apply(Action),
 }
@@ -77,8 +68,6 @@ pub(crate) struct Nemesis {
     mean_gap: Duration,
     max_fault_millis: u64,
     steps: Scheduler<Step>,
-    /// As of the operator's last poll.
-    voting_rows: Option<RowSet>,
     pub data_loss_budget: DataLossBudget,
     pub operator: Operator,
 }
@@ -102,7 +91,6 @@ impl Nemesis {
             mean_gap: random.draw_millis(150..=1500),
             max_fault_millis: random.choose_item(&[300, 1500, 6000]),
             steps: Scheduler::new(),
-            voting_rows: None,
             data_loss_budget: DataLossBudget::default(),
             operator: Operator::default(),
             random,
@@ -118,10 +106,6 @@ impl Nemesis {
         self.steps.schedule_after(Duration::ZERO, Step::DrawArchiveFault);
     }
 
-    pub fn add_row_changes(&mut self) {
-        self.steps.schedule_after(Duration::ZERO, Step::DrawRowChange);
-    }
-
     pub fn add_wrong_data(&mut self, delay: Duration) {
         self.steps.schedule_after(delay, Step::DrawWrongData);
     }
@@ -132,7 +116,7 @@ impl Nemesis {
         while let Some(step) = self.steps.pop_event(elapsed) {
             match step {
                 Step::DrawFault => {
-                    self.plan_fault(&self.weights.clone(), cluster);
+                    self.plan_fault(cluster);
                     let gap = self.random.draw_duration(self.mean_gap * 2);
                     self.steps.schedule_after(gap, Step::DrawFault);
                 }
@@ -146,11 +130,6 @@ impl Nemesis {
                     let gap = self.random.draw_millis(500..=4000);
                     self.steps.schedule_after(cluster.scale_duration(gap), Step::DrawWrongData);
                 }
-                Step::DrawRowChange => {
-                    self.plan_fault(&ROW_WEIGHTS, cluster);
-                    let gap = self.random.draw_millis(200..=5000);
-                    self.steps.schedule_after(cluster.scale_duration(gap), Step::DrawRowChange);
-                }
                 Step::Apply(action) if self.data_loss_budget.admit_action(&action, cluster) => {
                     if let Action::Node(node, NodeAction::Destroy) = action {
                         self.operator.replace_node(node, cluster);
@@ -161,9 +140,6 @@ impl Nemesis {
                 Step::PollOperator => {
                     self.operator.poll(cluster);
                     self.plan_sibling_crash(cluster);
-                    if cluster.may_change_rows() {
-                        self.plan_row_change_fault(cluster);
-                    }
                     self.steps.schedule_after(OPERATOR_POLL_INTERVAL, Step::PollOperator);
                 }
             }
@@ -171,11 +147,11 @@ impl Nemesis {
         self.steps.get_next_time().expect("the next draw is always scheduled")
     }
 
-    fn plan_fault(&mut self, weights: &[(FaultKind, u64)], cluster: &mut Cluster) {
+    fn plan_fault(&mut self, cluster: &mut Cluster) {
         use NodeAction::*;
         let node = choose_target(cluster, &mut self.random);
         let duration = self.random.draw_millis(20..=self.max_fault_millis);
-        let (fault, repair) = match self.random.choose_weighted(weights) {
+        let (fault, repair) = match self.random.choose_weighted(&self.weights) {
             FaultKind::FrameFaults => {
                 let faults = FrameFaults::draw(&mut self.random);
                 return self.plan_action(Duration::ZERO, Action::SetFrameFaults(faults));
@@ -190,9 +166,6 @@ impl Nemesis {
             }
             FaultKind::RemoveNode => return self.operator.remove_node(node, cluster),
             FaultKind::DestroyNode => return self.plan_node_action(Duration::ZERO, node, Destroy),
-            FaultKind::AddRow => return self.operator.add_row(cluster, &mut self.random),
-            FaultKind::RemoveRows => return self.operator.remove_rows(cluster, &mut self.random),
-            FaultKind::RowOutage => return self.plan_row_outage(cluster),
             FaultKind::ClientPartition => {
                 (SetReachableByClients(false), SetReachableByClients(true))
             }

@@ -1,14 +1,11 @@
 //! Adds, removes and replaces nodes while faults go on, as an operator would.
 
-mod rows;
-
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use mergeledger_client::{ClientError, ClientOptions};
 use mergeledger_protocol::client::Request;
 use mergeledger_protocol::config::AdminCommand;
-use mergeledger_protocol::rows::RowSet;
 use mergeledger_types::NodeId;
 
 use crate::{Call, Cluster, NodeAction, Probe};
@@ -25,14 +22,12 @@ pub(crate) struct Operator {
     /// Chosen for removal, and still in the configuration.
     departing_nodes: BTreeSet<NodeId>,
     destroyed_nodes: BTreeSet<NodeId>,
-    /// Chosen for removal. They stay here while `departing_nodes` has a node of theirs.
-    leaving_rows: RowSet,
     next_declaration_time: Duration,
 }
 
 impl Operator {
     pub fn add_node(&mut self, row: u8, cluster: &mut Cluster) {
-        if cluster.list_nodes().len() < MAX_CLUSTER_SIZE && !self.leaving_rows.contains(row) {
+        if cluster.list_nodes().len() < MAX_CLUSTER_SIZE {
             self.provision_node(row, cluster);
         }
     }
@@ -80,8 +75,6 @@ impl Operator {
             cluster.apply_to_node(node, NodeAction::Destroy);
             cluster.record_probe(Probe::RemovedNode);
         }
-        let departing_rows = self.departing_nodes.iter().map(|&node| cluster.get_record(node).row);
-        self.leaving_rows = self.leaving_rows & departing_rows.collect();
         // A sequencer without a quorum waits for every voter that is not declared lost.
         if cluster.get_time() >= self.next_declaration_time && cluster.find_leader().is_none() {
             self.next_declaration_time = cluster.get_time() + COMMAND_TIMEOUT;

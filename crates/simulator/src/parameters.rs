@@ -23,8 +23,6 @@ pub struct ClusterParameters {
     pub max_job_micros: u64,
     /// Whether nodes are added and removed during the run.
     pub may_move_replicas: bool,
-    /// Whether rows are added, removed and silenced during the run.
-    pub may_change_rows: bool,
     /// Whether timeouts and admission limits are the product's, so that latency targets apply.
     pub has_product_timing: bool,
     pub has_archive: bool,
@@ -49,7 +47,6 @@ impl ClusterParameters {
             max_latency: Duration::from_millis(1),
             max_job_micros: 1000,
             may_move_replicas: false,
-            may_change_rows: false,
             has_product_timing: true,
             has_archive: false,
             archive_loss_rate: 0.0,
@@ -63,25 +60,6 @@ impl ClusterParameters {
         archive.interval /= 2;
         archive.local_history_bytes.get_or_insert(archive.object_bytes / 8);
         history.segment_bytes = history.segment_bytes.min(archive.object_bytes / 2);
-    }
-
-    /// Replaces the nodes with three or five rows, mostly in three regions, and demotes them early.
-    pub fn enable_row_changes(&mut self, seed: u64) {
-        let mut random = Random::new(seed.rotate_left(40));
-        let row_count = random.choose_item(&[3, 5, 5]);
-        let node_count = u32::from(row_count) + random.choose_item(&[0, 0, 0, 2, 5]);
-        let ClusterConfig { cluster_id, block_interval, .. } = self.genesis;
-        let (nodes, shard_count) =
-            (assign_nodes_to_rows(node_count, row_count), self.genesis.get_shard_count());
-        let ClusterConfig { nodes, shards, .. } =
-            ClusterConfig::new(cluster_id, nodes, row_count, shard_count, block_interval);
-        self.genesis = ClusterConfig { nodes, shards, row_count, ..self.genesis.clone() };
-        if random.draw_bool(0.7) {
-            let names = ["a", "b", "c", "a", "b"].into_iter().take(row_count.into());
-            self.genesis.row_regions.0 = names.map(String::from).collect();
-        }
-        self.limits.sequencer.demotion_timeout = random.draw_millis(800..=3000);
-        (self.may_move_replicas, self.may_change_rows) = (true, true);
     }
 
     /// Sets `min_block_interval` from the first block on.
@@ -129,7 +107,6 @@ impl ClusterParameters {
             max_latency: random.draw_micros(200..=8000),
             max_job_micros: random.draw_log_uniform(100..=5000),
             may_move_replicas,
-            may_change_rows: false,
             has_product_timing,
             has_archive: draw_archive_limits(&mut limits, random),
             archive_loss_rate: 0.05,

@@ -34,7 +34,6 @@ define_probes! {
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,
     ArchivedByte, ArchiveFailure, DeletedHistoryByte, ArchiveIdCheck, LostObject, UnrepairableObject,
     RestoreSeal, FinalSeal, OldDiskMajority,
-    AddedRow, RemovedRow, PromotedRows, DemotedRows, RetiredRows, ReplacedRow, SpreadRows, CancelledRowChange,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -67,11 +67,6 @@ pub fn run_seed(seed: u64) -> RunReport {
     run_modified_seed(seed, |_| {})
 }
 
-/// Like [`run_seed`], while rows are added, removed, demoted and promoted.
-pub fn run_row_seed(seed: u64) -> RunReport {
-    run_modified_seed(seed, |parameters| parameters.enable_row_changes(seed))
-}
-
 /// Like [`run_seed`], with the parameters that `modify` leaves.
 pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters)) -> RunReport {
     let mut random = Random::new(seed);
@@ -116,11 +111,7 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     }
     cluster.wait_until_healthy();
     traffic.create_accounts(&mut cluster);
-    let mut fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
-    if cluster.may_change_rows() {
-        nemesis.add_row_changes();
-        fault_duration *= 2;
-    }
+    let fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
     cluster.apply_action(Action::Archive(archive_loss));
     if has_early_cuts {
         queue_interval_changes(&cluster, &mut nemesis.operator, &mut cut_random);

@@ -71,16 +71,6 @@ fn recycling_the_log_at_the_checkpoint_fails_the_recovery_check() {
 }
 
 #[test]
-fn quorum_that_changes_at_once_fails_the_check_of_the_disks() {
-    assert_seed_fails("early quorum change", 400, |seed| {
-        run_modified_seed(seed, |parameters| {
-            parameters.enable_row_changes(seed);
-            parameters.limits.sequencer.quorum_changes_at_once = true;
-        })
-    });
-}
-
-#[test]
 fn restarted_voter_that_votes_at_once_fails_the_raft_log_check() {
     assert_bug_is_caught("is out of range", |parameters| {
         parameters.limits.sequencer.restarted_voter_votes_at_once = true;

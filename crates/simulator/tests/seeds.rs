@@ -4,8 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use mergeledger_simulator::{
-    ClusterParameters, Probe, run_modified_seed, run_row_seed, run_seed, run_wallet_seed,
-    sweep_seeds,
+    ClusterParameters, Probe, run_modified_seed, run_seed, run_wallet_seed, sweep_seeds,
 };
 
 /// Only wallet runs reach these.
@@ -24,26 +23,13 @@ const WALLET_PROBES: [Probe; 12] = [
     Probe::RestoredCheckpoint,
 ];
 
-/// Only runs with changing rows reach these.
-const ROW_PROBES: [Probe; 8] = [
-    Probe::AddedRow,
-    Probe::RemovedRow,
-    Probe::PromotedRows,
-    Probe::DemotedRows,
-    Probe::RetiredRows,
-    Probe::ReplacedRow,
-    Probe::SpreadRows,
-    Probe::CancelledRowChange,
-];
-
 #[test]
 fn random_runs_keep_every_promise_and_reach_every_probe() {
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(8);
     let seed_count = if std::env::var_os("CI").is_some() { 5000 } else { 2000 };
     let report = sweep_seeds(0..seed_count, thread_count, 3, run_seed);
     assert_eq!(report.failures, []);
-    let is_reachable = |it: &&Probe| !WALLET_PROBES.contains(it) && !ROW_PROBES.contains(it);
-    for &probe in Probe::ALL.iter().filter(is_reachable) {
+    for &probe in Probe::ALL.iter().filter(|probe| !WALLET_PROBES.contains(probe)) {
         assert!(report.probes.get_count(probe) > 0, "no run reached {probe:?}");
     }
     let deferral_count = report.probes.get_count(Probe::Deferral);
@@ -58,17 +44,6 @@ fn wallet_runs_keep_every_promise_and_reach_their_probes() {
     assert_eq!(report.failures, []);
     let faults = [Probe::LeaderChange, Probe::PowerLoss, Probe::InstalledSnapshot, Probe::Deferral];
     for probe in WALLET_PROBES.into_iter().chain(faults) {
-        assert!(report.probes.get_count(probe) > 0, "no run reached {probe:?}");
-    }
-}
-
-#[test]
-fn runs_with_changing_rows_keep_every_promise_and_reach_their_probes() {
-    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(8);
-    let seed_count = if std::env::var_os("CI").is_some() { 1000 } else { 400 };
-    let report = sweep_seeds(0..seed_count, thread_count, 3, run_row_seed);
-    assert_eq!(report.failures, []);
-    for probe in ROW_PROBES {
         assert!(report.probes.get_count(probe) > 0, "no run reached {probe:?}");
     }
 }
@@ -139,11 +114,4 @@ fn latency_recovers_within_three_seconds_of_an_outage() {
 #[test]
 fn move_ends_with_a_readable_majority_beside_a_diverged_node() {
     run_seed(24_138);
-}
-
-/// See `journal/bug-rows-2-node-does-not-recover.md`.
-#[test]
-#[should_panic(expected = "waiting until every node has recovered")]
-fn known_bug_every_node_recovers_after_row_changes() {
-    run_row_seed(7825);
 }

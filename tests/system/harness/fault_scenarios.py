@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from harness.checks import poll_until, require_condition
+from harness.checks import poll_until
 from harness.load import Bench
 from harness.regions import REGIONS, RegionalCluster
 
@@ -95,20 +95,6 @@ def isolate_region_and_crash_node(run: FaultRun) -> None:
     run.cluster.recover_machines()
 
 
-def change_rows(run: FaultRun) -> None:
-    """Goes from five rows to three, to five and to three. No window is exempt."""
-    rows = (1, 3)
-    row_hosts = [run.cluster.row_nodes[row] for row in rows]
-    run.cluster.remove_rows(*rows)
-    time.sleep(WINDOW_SECONDS)
-    for hosts in row_hosts:
-        run.cluster.add_row(hosts)
-    run.cluster.run_command("node", "wait")
-    require_condition(len(run.cluster.get_status()["voting_rows"]) == 5, "five rows must vote")
-    time.sleep(WINDOW_SECONDS)
-    run.cluster.remove_rows(*rows)
-
-
 @dataclass(frozen=True)
 class Layout:
     row_regions: tuple[int, ...]
@@ -141,7 +127,6 @@ SCENARIOS = {
     "five-rows-no-fault": Scenario(FIVE_ROWS, inject_no_fault, 0),
     "five-rows-two-nodes": Scenario(FIVE_ROWS, crash_two_nodes),
     "five-rows-region-and-node": Scenario(FIVE_ROWS, isolate_region_and_crash_node, 120),
-    "five-rows-change": Scenario(FIVE_ROWS, change_rows),
 }
 
 

@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from harness.deployment import Deployment, format_settings
+from harness.deployment import Deployment
 from harness.load import CORES
 from harness.programs import TARGET_DIRECTORY, format_cpu_prefix, run_program, start_program
 
@@ -81,27 +81,6 @@ class RegionalCluster(Deployment):
         command = [*shared_cores, ROUTER_BINARY, json.dumps(routes)]
         self.router = start_program(*command, stdin=subprocess.PIPE, pass_fds=descriptors)
         self.partitions = [0] * len(hosts)
-
-    def remove_rows(self, *rows: int) -> None:
-        self.run_command("row", "remove", *rows)
-        for row in rows:
-            for node in self.row_nodes[row]:
-                self.processes.pop(node).wait(60)
-
-    def add_row(self, hosts: Sequence[int]) -> None:
-        """Starts a new row on `hosts`, whose first nodes have been removed."""
-        settings = [
-            {"host": format_address(host), "region": f"r{self.host_regions[host - 1]}"}
-            for host in hosts
-        ]
-        tables = [f"[[nodes]]\n{format_settings(self.allocate_node(keys))}" for keys in settings]
-        row_file = self.directory / "row.toml"
-        row_file.write_text("".join(tables))
-        added = self.run_json_command("row", "add", row_file)
-        nodes = self.row_nodes[added["row"]] = [node["id"] for node in added["nodes"]]
-        for node, host in zip(nodes, hosts, strict=True):
-            self.node_prefixes[node] = self.node_prefixes[host]
-        self.start_nodes(*nodes)
 
     def list_delays_micros(self, region: int) -> list[int]:
         return [ROUND_TRIPS_MILLIS[region][other] * 1000 // 2 for other in self.host_regions]

@@ -67,7 +67,7 @@ pub enum Command {
     /// List, add and remove nodes
     #[command(subcommand)]
     Node(node::Arguments),
-    /// List, add and remove rows, and name their regions
+    /// List the rows, and name their regions
     #[command(subcommand)]
     Row(row::Arguments),
     /// Register and list assets

@@ -24,7 +24,7 @@ use serde::Serialize;
 pub use self::hosts::{ensure_one_row_per_host, iter_colocated_nodes};
 pub use self::renewal::renew_files;
 pub use self::restore::{RestoreOptions, describe_origin};
-pub use self::topology::{MAX_BLOCK_INTERVAL, NodeSpecification, Topology, validate_addresses};
+pub use self::topology::{MAX_BLOCK_INTERVAL, NodeSpecification, Topology};
 use crate::durable_file::{create_directory, create_file, replace_file};
 use crate::options::GlobalOptions;
 
@@ -204,7 +204,7 @@ pub fn create_profile(
 ) -> anyhow::Result<Profile> {
     let list_row_seeds =
         |row| config.nodes.iter().filter(move |node| node.row == row).take(SEEDS_PER_ROW);
-    let seeds = config.get_row_roles().all.iter().flat_map(list_row_seeds);
+    let seeds = (0..config.row_count).flat_map(list_row_seeds);
 
     Ok(Profile {
         lineage: None,

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use anyhow::{bail, ensure};
 use mergeledger_protocol::regions::{MIN_REDUNDANT_REGION_COUNT, RowRegions};
-use mergeledger_protocol::rows::RowSet;
 
 use super::NodeSpecification;
 use super::hosts::assign_hosts_to_rows;
@@ -76,10 +75,8 @@ pub fn assign_rows(
         row_regions.0.extend((0..site.row_count).filter_map(|_| site.region.map(String::from)));
     }
     if !row_regions.0.is_empty() {
-        (row_regions
-            .validate_names()
-            .and(row_regions.validate_placement(RowSet::from_count(row_count))))
-        .map_err(anyhow::Error::msg)?;
+        (row_regions.validate_names().and(row_regions.validate_placement(row_count)))
+            .map_err(anyhow::Error::msg)?;
     }
     Ok(RowAssignment { row_count, node_rows, row_regions })
 }

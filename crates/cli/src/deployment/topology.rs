@@ -166,7 +166,7 @@ impl Topology {
     }
 
     pub fn create_genesis(&self, cluster_id: ClusterId) -> anyhow::Result<ClusterConfig> {
-        validate_addresses(&self.nodes)?;
+        self.validate_addresses()?;
         self.nodes
             .iter()
             .try_for_each(|node| node.validate_local_history(self.archive.as_ref()))?;
@@ -218,18 +218,18 @@ impl Topology {
         );
         Ok(config)
     }
-}
 
-pub fn validate_addresses(nodes: &[NodeSpecification]) -> anyhow::Result<()> {
-    let mut used_ports = BTreeSet::new();
-    for node in nodes {
-        node.validate_address()?;
-        for port in [node.port, node.http_port] {
-            let host = &node.host;
-            ensure!(used_ports.insert((host, port)), "two nodes use port {port} of {host}");
+    fn validate_addresses(&self) -> anyhow::Result<()> {
+        let mut used_ports = BTreeSet::new();
+        for node in &self.nodes {
+            node.validate_address()?;
+            for port in [node.port, node.http_port] {
+                let host = &node.host;
+                ensure!(used_ports.insert((host, port)), "two nodes use port {port} of {host}");
+            }
         }
+        Ok(())
     }
-    Ok(())
 }
 
 fn find_min_row_size(nodes: &[NodeRecord], row_count: u8) -> usize {

@@ -26,7 +26,7 @@ fn add_node_with_options(cluster: &TestCluster, options: &str) -> Value {
     ))
 }
 
-pub fn start_node(cluster: &TestCluster, id: u32) -> BackgroundProcess {
+fn start_node(cluster: &TestCluster, id: u32) -> BackgroundProcess {
     let log = File::create(cluster.get_directory().join(format!("node-{id}.log"))).unwrap();
     BackgroundProcess::spawn(cluster.create_command(&format!("start node-{id}.toml")).stderr(log))
 }

@@ -318,7 +318,7 @@ impl Health {
         let Some(probe) = self.probe.take() else { return };
         self.answered_probe_send_time = probe.send_time;
         let round_trip = now - probe.send_time;
-        progress.quorum_size = config.get_row_roles().voting.len() / 2 + 1;
+        progress.quorum_size = config.get_quorum_size();
         progress.record_round_trip(now, row, round_trip);
         self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
         let is_late = round_trip > progress.get_round_trip() + MAX_RECOVERY_PROBE_DELAY;

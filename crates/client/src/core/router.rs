@@ -14,9 +14,7 @@ use super::link::Link;
 
 pub struct Router {
     config: Arc<ClusterConfig>,
-    preferred_row: u8,
-    /// That of `preferred_row`. It outlasts the row's removal.
-    preferred_region: Option<String>,
+    preferred_row: usize,
     /// Varies by client.
     fallback_offset: usize,
     /// Has every node of the configuration. Removed nodes stay, because tasks may name them.
@@ -30,8 +28,7 @@ pub struct Router {
 impl Router {
     pub fn new(config: Arc<ClusterConfig>, preferred_row: u8, fallback_offset: usize) -> Self {
         let mut router = Self {
-            preferred_row: select_existing_row(&config, preferred_row),
-            preferred_region: None,
+            preferred_row: usize::from(preferred_row % config.row_count),
             fallback_offset,
             config: config.clone(),
             links: BTreeMap::new(),
@@ -50,9 +47,6 @@ impl Router {
     pub fn set_config(&mut self, config: Arc<ClusterConfig>) {
         for node in &config.nodes {
             self.links.entry(node.id).or_insert_with(|| Link::new(config.get_timing()));
-        }
-        if let Some(region) = config.row_regions.find_region(self.preferred_row) {
-            self.preferred_region = Some(region.to_owned());
         }
         self.config = config;
         self.routed_ranks.clear();
@@ -137,38 +131,23 @@ impl Router {
     /// varies by shard. Among many clients it varies by client instead, so that each sends frames to fewer nodes.
     fn iter_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
         let replicas = &self.config.get_placement(shard).replicas;
-        let active_rows = self.config.get_row_roles().get_active_rows();
         let rotation =
             if self.has_many_callers() { self.fallback_offset } else { shard.to_index() };
-        let first_index = active_rows.find_index(self.preferred_row).unwrap_or(rotation);
-        let indices = (0..replicas.len()).map(move |rank| {
+        let rows = (0..replicas.len()).map(move |rank| {
             let offset = if rank == 0 { 0 } else { 1 + (rank + rotation) % (replicas.len() - 1) };
-            (first_index % replicas.len() + offset) % replicas.len()
+            (self.preferred_row + offset) % replicas.len()
         });
-        let regions = &self.config.row_regions;
-        let is_near = move |&index: &usize| {
-            active_rows.iter().nth(index).and_then(|row| regions.find_region(row))
-                == self.preferred_region.as_deref()
-        };
-        let distant_indices = indices.clone().filter(move |index| !is_near(index));
-        indices.filter(is_near).chain(distant_indices).map(|index| replicas[index])
+        let regions = &self.config.row_regions.0;
+        let is_near = |row: &usize| regions.get(*row) == regions.get(self.preferred_row);
+        let distant_rows = rows.clone().filter(move |row| !is_near(row));
+        rows.filter(is_near).chain(distant_rows).map(|row| replicas[row])
     }
-}
-
-/// Returns `row` if the cluster has it, and otherwise spreads such numbers over its rows.
-fn select_existing_row(config: &ClusterConfig, row: u8) -> u8 {
-    let rows = config.get_row_roles().all;
-    let index = rows.find_index(row).unwrap_or(usize::from(row) % rows.len());
-    rows.iter().nth(index).expect("index is below the row count")
 }
 
 /// Returns true if routing by `config` cannot index out of bounds.
 pub fn is_config_routable(config: &ClusterConfig) -> bool {
-    let roles = config.get_row_roles();
-    let row_count = roles.get_active_rows().len();
-    config.row_count > 0
-        && row_count > 0
-        && roles.get_active_rows().is_subset(roles.all)
+    let row_count = usize::from(config.row_count);
+    row_count > 0
         && (1..=usize::from(u16::MAX)).contains(&config.shards.len())
         && config.shards.iter().all(|placement| placement.replicas.len() == row_count)
 }

@@ -2,7 +2,7 @@
 //!
 //! The destination of a move may take catalog entries instead of blocks. The replica that it replaces
 //! then verifies the objects of those blocks, and repairs them. The move waits for that while that
-//! replica answers, and the removal of its files waits in any case. The removal of a row waits likewise.
+//! replica answers, and the removal of its files waits in any case.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -56,8 +56,7 @@ impl Handovers {
                 Some(source) => self.update_destination(replica, source, is_request_due, context),
                 None => drop(self.verified_blocks.remove(&shard)),
             }
-            let is_leaving = source == Some(context.node) || replica.is_leaving_with_row(context);
-            match is_leaving || replica.is_releasing_history() {
+            match source == Some(context.node) || replica.is_releasing_history() {
                 true => self.update_source(replica, context),
                 false => drop(self.verifications.remove(&shard)),
             }
@@ -149,14 +148,11 @@ impl Handovers {
             verification.request.take_if(|(_, time)| context.has_elapsed(*time, timeout));
         }
         verification.has_move_ended = replica.is_releasing_history();
-        let is_complete = verification.request.is_none();
-        let is_verified = (replica.find_history_store())
-            .is_some_and(|store| self.find_due_position(shard, store, context).is_none());
-        if is_verified && replica.is_releasing_history() {
+        if let Some(store) = replica.find_history_store().filter(|_| replica.is_releasing_history())
+            && self.find_due_position(shard, store, context).is_none()
+        {
             self.verifications.remove(&shard);
             replica.start_removal(context);
-        } else if is_verified && is_complete && replica.is_leaving_with_row(context) {
-            replica.mark_releasable();
         }
     }
 }
@@ -169,7 +165,7 @@ fn get_silence_timeout(context: &Context) -> Duration {
 fn find_move(config: &ClusterConfig, shard: ShardId) -> Option<(NodeId, NodeId)> {
     let placement = config.get_placement(shard);
     let row = config.find_node(placement.joining.or(placement.leaving)?)?.row;
-    let replica = config.find_row_replica(shard, row)?;
+    let replica = *placement.replicas.get(usize::from(row))?;
     Some((placement.leaving.unwrap_or(replica), placement.joining.unwrap_or(replica)))
 }
 

@@ -76,7 +76,7 @@ impl Layout {
         let config = &context.feed.config;
         let Some(row) = find_row(context.node, context) else { return Self::default() };
         let own_row = RowLayout::new(row, context);
-        let other_rows = config.get_row_roles().get_active_rows().iter().filter(|&it| it != row);
+        let other_rows = (0..config.row_count).filter(|&other| other != row);
         let find_relay = |row_replica| own_row.grid.as_ref()?.find_relay(row_replica, context.node);
         Self {
             other_rows: other_rows

@@ -185,9 +185,10 @@ fn get_first_round(block: BlockNumber) -> RoundId {
     RoundId { block, step: 0 }
 }
 
-/// Returns the replica of `source` in this node's row.
+/// Returns the voting replica of `source` in this node's row.
 fn find_row_replica(source: ShardId, context: &Context) -> Option<NodeId> {
-    context.feed.config.find_row_replica(source, find_row(context.node, context)?)
+    let row = find_row(context.node, context)?;
+    context.feed.config.get_placement(source).replicas.get(usize::from(row)).copied()
 }
 
 fn find_row(node: NodeId, context: &Context) -> Option<u8> {

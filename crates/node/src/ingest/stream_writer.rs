@@ -186,12 +186,13 @@ impl StreamWriter {
             true => usize::MAX,
             false => context.outgoing.links.get_free_bytes(replica),
         };
-        config.find_quorum_value(self.stream.shard, get_free_bytes).unwrap_or(0)
+        let replicas = &config.get_placement(self.stream.shard).replicas;
+        let mut byte_counts = Vec::from_iter(replicas.iter().copied().map(get_free_bytes));
+        *byte_counts.select_nth_unstable(replicas.len() - config.get_quorum_size()).1
     }
 }
 
 impl UncertifiedEntry {
-    /// The quorum is fixed within an epoch, and a new epoch replaces the writer.
     fn has_quorum(&self, config: &ClusterConfig) -> bool {
         config.has_quorum(self.entry.id.stream.shard, |node| self.acknowledgers.contains(&node))
     }

@@ -51,11 +51,10 @@ impl DigestPoll {
             *self = Self { watermark, ..Self::default() };
         }
         let mut siblings = config.get_placement(shard).replicas.clone();
-        // No joint configuration starts without a committed digest.
-        let quorum_size = siblings.len() / 2 + 1;
         siblings.retain(|&node| node != context.node);
         let answers = siblings.iter().filter_map(|node| self.answers.get(node).copied());
-        self.result = evaluate_answers(&Vec::from_iter(answers), siblings.len(), quorum_size);
+        self.result =
+            evaluate_answers(&Vec::from_iter(answers), siblings.len(), config.get_quorum_size());
         let timeout = context.limits.retransmit_timeout;
         if self.result == PollResult::Pending
             && self.request_time.is_none_or(|time| context.has_elapsed(time, timeout))

@@ -36,9 +36,7 @@ impl Duty {
         let backlog_duration = feed.config.get_timing().control_period * MIN_BACKLOG_PERIOD_COUNT;
         let has_backlog = feed.last_block
             >= feed.watermark + feed.config.convert_to_block_count(backlog_duration);
-        let is_needed = next_block > feed.watermark
-            && (is_stalled || has_backlog)
-            && !feed.config.is_in_learner_row(context.node);
+        let is_needed = next_block > feed.watermark && (is_stalled || has_backlog);
         #[cfg(feature = "planted-bugs")]
         let is_needed = is_needed && !is_planted(PlantedBug::FollowerHasNoTimeout);
         if !has_matched || is_far_behind {

@@ -1,8 +1,7 @@
-//! The phases of a replica that depend on the archive's verification before a move or a removal.
+//! The phases of a replica that depend on the archive's verification before a move.
 
 use std::sync::Arc;
 
-use mergeledger_protocol::cut::ReplicaReport;
 use mergeledger_storage::{ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
@@ -30,31 +29,6 @@ impl Replica {
 
     pub fn set_handover_block(&mut self, block: BlockNumber) {
         self.handover_block = block;
-    }
-
-    /// Returns whether the replica is a learner of a row that is being removed. No move replaces it.
-    pub fn is_leaving_with_row(&self, context: &Context) -> bool {
-        let config = &context.feed.config;
-        let is_learner = |row| config.find_row_replica(self.id, row) == Some(context.node);
-        let roles = config.get_row_roles();
-        (roles.removing & roles.get_learner_rows()).iter().any(is_learner)
-    }
-
-    /// It stays set, because the archive keeps growing, and a row needs all of its replicas at once.
-    pub fn mark_releasable(&mut self) {
-        self.is_releasable = true;
-    }
-
-    /// Tells the sequencer that it may drop the replica.
-    pub(super) fn create_release_report(&self) -> Option<ReplicaReport> {
-        self.is_releasable.then(|| ReplicaReport {
-            shard: self.id,
-            epoch: self.streams.writer.get_epoch(),
-            durable_block: BlockNumber(0),
-            digests: Vec::new(),
-            certified_position: 0,
-            certified_hash: 0,
-        })
     }
 
     pub fn is_releasing_history(&self) -> bool {

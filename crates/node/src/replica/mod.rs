@@ -87,8 +87,6 @@ pub(crate) struct Replica {
     digest_poll: DigestPoll,
     /// While the replica joins, the one that it replaces has verified the archive through this block.
     handover_block: BlockNumber,
-    /// The replica's row is being removed, and it has verified the archive's copies of its blocks.
-    is_releasable: bool,
     /// Each snapshot transfer that times out selects the next sibling as the source.
     failed_transfer_count: usize,
     /// The snapshots that were installed since the replica last matched a committed digest.
@@ -136,7 +134,6 @@ impl Replica {
             log_leases: LogLeases::default(),
             digest_poll: DigestPoll::default(),
             handover_block: BlockNumber(0),
-            is_releasable: false,
             failed_transfer_count: 0,
             unmatched_snapshot_count: 0,
         }
@@ -339,11 +336,8 @@ impl Replica {
         }
     }
 
-    /// A learner or a joining replica reports too, so that the sequencer learns when it has caught up.
+    /// A joining replica reports too, so that the sequencer learns when it has caught up.
     pub fn create_report(&self, context: &Context) -> Option<ReplicaReport> {
-        if self.is_leaving_with_row(context) {
-            return self.create_release_report();
-        }
         let open = self.get_open_shard().filter(|open| open.has_matched())?;
         let durable_block = open.durable_block;
         #[cfg(feature = "planted-bugs")]
@@ -352,10 +346,9 @@ impl Replica {
             false => durable_block,
         };
         // No move may replace a complete index with an incomplete one.
-        let placement = context.feed.config.get_placement(self.id);
-        let is_joining = self.has_complete_index()
-            && (placement.learners.contains(&context.node)
-                || placement.joining == Some(context.node) && self.is_handover_complete());
+        let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
+            && self.has_complete_index()
+            && self.is_handover_complete();
         let (certified_position, certified_hash) =
             self.streams.writer.get_cuttable_prefix(context.limits.max_cut_bytes);
         let (shard, epoch) = (self.id, self.streams.writer.get_epoch());

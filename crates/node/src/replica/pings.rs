@@ -68,7 +68,11 @@ impl Pings {
             self.responders.push(node);
         }
         self.response_times.insert(node, context.now);
-        if context.feed.config.has_quorum(shard, |node| self.responders.contains(&node)) {
+        let config = &context.feed.config;
+        let replicas = config.get_placement(shard).replicas.iter();
+        if replicas.filter(|node| self.responders.contains(node)).count()
+            >= config.get_quorum_size()
+        {
             (self.confirmed_block, self.pending) = (context.feed.last_block, None);
             self.responders.clear();
         }

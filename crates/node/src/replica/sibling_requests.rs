@@ -125,18 +125,9 @@ impl SiblingRequests {
 
     /// These answers are large, and must yield the links to this node's own blocks.
     pub fn create_transfer_work(&mut self, context: &mut Context) -> Option<Work> {
-        let has_substitution = !context.feed.routes.substituted_nodes.is_empty();
         let links = &mut context.outgoing.links;
         let blocks = self.blocks.extract_if(.., |&sibling, sources| {
-            let byte_count = sources.iter().map(BlockSource::get_byte_count).sum();
-            let is_learner = context.feed.config.is_in_learner_row(sibling);
-            let is_reserved = (!is_learner
-                || context.snapshot_throttle.is_open_for_learner(has_substitution))
-                && links.reserve_transfer(sibling, byte_count);
-            if is_reserved && is_learner {
-                context.snapshot_throttle.record_chunk(byte_count);
-            }
-            is_reserved
+            links.reserve_transfer(sibling, sources.iter().map(BlockSource::get_byte_count).sum())
         });
         let mut requests = Self { blocks: blocks.collect(), ..Self::default() };
         if context.snapshot_throttle.is_open() {

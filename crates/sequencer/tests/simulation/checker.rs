@@ -171,7 +171,7 @@ impl Checker {
                 let mut epochs = self.votes.range(get_key(config)..=get_key(&update.config));
                 let has_majority = epochs.any(|(_, votes)| {
                     let vote_count = votes.values().filter(|&&b| b >= update.watermark).count();
-                    vote_count * 2 > config.get_row_roles().voting.len()
+                    vote_count >= config.get_quorum_size()
                 });
                 assert!(has_majority, "shard {shard} did not vote for {}", update.watermark);
             }

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
-use mergeledger_protocol::rows::{MAX_ROW_COUNT, MIN_REDUNDANT_ROW_COUNT, RowSet};
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::MemoryDisk;
-use mergeledger_types::{BlockNumber, NodeId, ShardId};
+use mergeledger_types::{BlockNumber, NodeId};
 
 use super::Cluster;
 use crate::machine::Machine;
@@ -21,10 +20,6 @@ impl Cluster {
     /// Returns the nodes that have a machine, running or not.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         self.machines.keys().copied().collect()
-    }
-
-    pub fn list_row_nodes(&self, rows: RowSet) -> Vec<NodeId> {
-        self.machines.keys().copied().filter(|node| rows.contains(self.records[node].row)).collect()
     }
 
     pub fn get_record(&self, node: NodeId) -> &NodeRecord {
@@ -92,10 +87,10 @@ impl Cluster {
     /// Returns the other replicas of the shards that are being copied.
     pub fn list_move_siblings(&self) -> Vec<NodeId> {
         let mut siblings = Vec::new();
-        for (shard, placement) in (0..).map(ShardId).zip(&self.config.shards) {
+        for placement in &self.config.shards {
             let Some(destination) = placement.joining else { continue };
-            let source = self.config.find_row_replica(shard, self.get_record(destination).row);
-            siblings.extend(placement.replicas.iter().filter(|&&node| Some(node) != source));
+            let source = placement.replicas[usize::from(self.get_record(destination).row)];
+            siblings.extend(placement.replicas.iter().filter(|&&node| node != source));
         }
         siblings
     }
@@ -106,26 +101,14 @@ impl Cluster {
             let max_lag =
                 cluster.config.count_max_blocks(cluster.config.get_timing().max_serving_lag);
             cluster.machines.keys().all(|&node| cluster.has_recovered(node))
-                && cluster.has_full_quorum()
                 && cluster
                     .iter_statuses()
                     .all(|status| status.finished_block + max_lag >= status.watermark)
         });
     }
 
-    /// Returns whether as many rows vote as can, and no change of them is under way.
-    pub fn has_full_quorum(&self) -> bool {
-        let roles = self.config.get_row_roles();
-        let count_regions = |rows| self.config.row_regions.count_regions(rows);
-        let has_all_votes = roles.voting == roles.all
-            || self.config.row_count < MAX_ROW_COUNT
-                && count_regions(roles.voting)
-                    >= count_regions(roles.all).min(MIN_REDUNDANT_ROW_COUNT);
-        has_all_votes && !roles.is_joint() && roles.removing.is_empty()
-    }
-
     pub fn describe_nodes(&self) -> String {
-        let mut text = format!("at {:?}, {:?}:", self.get_time(), self.config.get_row_roles());
+        let mut text = format!("at {:?}:", self.get_time());
         for (node, machine) in &self.machines {
             let state = machine.get_status().map_or_else(|| "down".to_owned(), describe_status);
             write!(text, "\n  node {node} in row {}: {state}", self.records[node].row)
@@ -139,14 +122,6 @@ impl Cluster {
 
     pub(crate) fn may_move_replicas(&self) -> bool {
         self.parameters.may_move_replicas
-    }
-
-    pub(crate) fn may_change_rows(&self) -> bool {
-        self.parameters.may_change_rows
-    }
-
-    pub(crate) fn get_demotion_timeout(&self) -> Duration {
-        self.parameters.limits.sequencer.demotion_timeout
     }
 
     pub(crate) fn get_probes(&self) -> &crate::ProbeCounts {

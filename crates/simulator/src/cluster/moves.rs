@@ -1,8 +1,6 @@
 //! Checks, when a move ends and its source deletes the shard, that a majority of the new placement
 //! has every confirmed block. It reads the disks, and trusts no report.
 
-mod rows;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -19,8 +17,6 @@ use crate::NodeAction;
 pub(super) struct MoveMonitor {
     /// For each shard with a leaving replica.
     switches: BTreeMap<ShardId, Switch>,
-    /// During a joint configuration of the rows.
-    row_change: Option<Switch>,
     /// Corruption stays latent, and a superseded process votes with another disk.
     unreliable_nodes: BTreeSet<NodeId>,
 }
@@ -41,8 +37,7 @@ impl MoveMonitor {
             | NodeAction::RestoreBackup
             | NodeAction::InstallForeignDisk
             | NodeAction::Destroy => {
-                let switches = self.switches.values_mut().chain(&mut self.row_change);
-                switches.for_each(|switch| _ = switch.replaced_disks.insert(node))
+                self.switches.values_mut().for_each(|switch| _ = switch.replaced_disks.insert(node))
             }
             _ => {}
         }
@@ -52,7 +47,6 @@ impl MoveMonitor {
 impl Cluster {
     /// `node` is the first that has `config`, which is about to replace `self.config`.
     pub(super) fn check_moves(&mut self, node: NodeId, config: &ClusterConfig) {
-        self.check_row_change(node, config);
         for shard in config.get_shard_count().iter_shards() {
             let (old, new) = (self.config.get_placement(shard), config.get_placement(shard));
             if old.leaving == new.leaving {
@@ -66,11 +60,8 @@ impl Cluster {
                 let has_blocks =
                     |it: &&NodeId| self.may_have_block(&switch, **it, shard, required_block);
                 let holders = Vec::from_iter(new.replicas.iter().filter(has_blocks));
-                // The target rows of a joint configuration get earlier blocks only before its end.
-                let rows = holders.iter().map(|&&holder| self.get_record(holder).row).collect();
-                let voting_rows = config.get_row_roles().voting;
                 assert!(
-                    (voting_rows & rows).len() * 2 > voting_rows.len(),
+                    holders.len() >= config.get_quorum_size(),
                     "early deletion: the move of shard {shard} has ended, but of {:?} only {holders:?} \
                      have all blocks through {required_block}",
                     new.replicas

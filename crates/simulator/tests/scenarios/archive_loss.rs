@@ -8,7 +8,6 @@ use bytes::Bytes;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_node::{Lane, NodeLimits};
 use mergeledger_protocol::config::AdminCommand;
-use mergeledger_protocol::rows::RowSet;
 use mergeledger_simulator::{
     Action, ArchiveAction, Call, Cluster, ClusterParameters, NORMAL_LATENCY, NodeAction,
 };
@@ -342,8 +341,8 @@ fn mount_that_is_lost_after_the_first_head_stays_empty() {
     });
 }
 
-/// Leaves node 2 with the only copies of old blocks.
-fn lose_old_objects(ledger: &mut Ledger) {
+/// Moves one of two replicas away from the only node with old blocks, after objects were lost.
+fn move_last_copies(ledger: &mut Ledger) {
     // Its row scrubs neither shard.
     restart_with_limit(&mut ledger.cluster, NodeId(2), LARGE_LIMIT);
     for _ in 0..100 {
@@ -355,39 +354,9 @@ fn lose_old_objects(ledger: &mut Ledger) {
     cluster.apply_action(Action::Archive(ArchiveAction::SetLossRate(1.0)));
     cluster.run_for(Duration::from_secs(2));
     cluster.heal_faults();
-}
-
-/// Moves one of two replicas away from the only node with old blocks, after objects were lost.
-fn move_last_copies(ledger: &mut Ledger) {
-    lose_old_objects(ledger);
-    let cluster = &mut ledger.cluster;
     let record = cluster.provision_node(1);
     cluster.run_command(ledger.client, AdminCommand::AddNode(record));
     cluster.run_for(Duration::from_secs(30));
-}
-
-fn remove_row_with_last_copies(ledger: &mut Ledger) {
-    lose_old_objects(ledger);
-    let cluster = &mut ledger.cluster;
-    let nodes = vec![cluster.provision_node(3)];
-    cluster.run_command(ledger.client, AdminCommand::AddRow { nodes, region: None });
-    cluster.decommission_node(NodeId(2));
-    let command = cluster.get_config().create_row_removal(RowSet::from_row(1));
-    cluster.run_command(ledger.client, command);
-    cluster.wait_until("the row is removed", TIMEOUT * 2, |cluster| {
-        cluster.get_config().find_node(NodeId(2)).is_none()
-    });
-    cluster.apply_to_node(NodeId(2), NodeAction::Destroy);
-}
-
-#[test]
-fn removal_of_a_row_drops_a_last_copy_only_without_the_verification() {
-    let create_parameters = |seed| create_unscrubbed_parameters(seed, Some(1));
-    run_custom_scenario(create_parameters, remove_row_with_last_copies);
-    assert_scenario_fails("which the archive lacks", create_parameters, |ledger| {
-        plant_bug(PlantedBug::RemovalSkipsArchiveVerification);
-        remove_row_with_last_copies(ledger)
-    });
 }
 
 #[test]

@@ -36,7 +36,6 @@ mod regions;
 mod relay;
 mod retention;
 mod routes;
-mod rows;
 mod scrub;
 mod scrub_rate;
 mod summaries;

@@ -192,45 +192,26 @@ fn create_five_row_simulation(row_size: usize, seed: u64) -> LoadSimulation {
     simulation
 }
 
-/// Loses a region, and after its demotion one more node. Then all return, which counts as the start
-/// of a fault if `is_return_exempt`.
-fn check_five_rows(has_early_cuts: bool, is_return_exempt: bool) {
+/// Loses the two rows of a region, which then return.
+fn check_five_rows(has_early_cuts: bool) {
     let simulation = create_five_row_simulation(2, 0);
     let mut run = RegionalRun::start_load(simulation, "five rows".into(), 2, has_early_cuts);
-    let count_voting_rows =
-        |run: &RegionalRun| run.simulation.cluster.get_config().get_row_roles().voting.len();
-    let mut nodes = [0, 1].map(|row| run.list_row_nodes(row)).concat();
+    let nodes = [0, 1].map(|row| run.list_row_nodes(row)).concat();
     run.start_fault(&nodes, NodeAction::CutPower);
-    run.run_load(13);
-    assert_eq!(count_voting_rows(&run), 3);
-    nodes.push(run.list_row_nodes(3)[0]);
-    run.start_fault(&nodes[nodes.len() - 1..], NodeAction::CutPower);
-    run.run_load(2);
-    run.has_new_fault = is_return_exempt;
+    run.run_load(OUTAGE_WINDOW_COUNT);
     run.apply_to_nodes(&nodes, NodeAction::Start);
-    while count_voting_rows(&run) < 5 {
-        assert!(run.latencies.len() < 40, "no promotion in 125 s: {:?}", run.latencies);
-        run.run_load(1);
-    }
     run.wait_for_recovery();
     assert_eq!(run.find_violation(), None, "p99 exceeds its bound");
 }
 
 #[test]
-fn latency_of_five_rows_holds_through_a_region_and_a_later_crash() {
-    check_five_rows(false, true);
+fn latency_of_five_rows_holds_through_the_loss_and_the_return_of_a_region() {
+    check_five_rows(false);
 }
 
 #[test]
-fn latency_of_five_rows_holds_through_a_region_and_a_later_crash_with_early_cuts() {
-    check_five_rows(true, true);
-}
-
-/// rows-1
-#[test]
-#[should_panic(expected = "p99 exceeds its bound")]
-fn known_bug_latency_of_five_rows_holds_while_demoted_rows_return() {
-    check_five_rows(true, false);
+fn latency_of_five_rows_holds_through_the_loss_and_the_return_of_a_region_with_early_cuts() {
+    check_five_rows(true);
 }
 
 /// A third of the nodes stall, as on shared hosts, and one row has none of them.

@@ -1,11 +1,10 @@
-//! Follows the replica moves for `node wait`, `node remove` and `row remove`, with the figures of `status`.
+//! Follows the replica moves for `node wait` and `node remove`, with the figures of `status`.
 
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use mergeledger_client::Client;
-use mergeledger_protocol::client::REVOCATION_LEASE;
 use mergeledger_types::NodeId;
 
 use crate::health::{ClusterHealth, ClusterState};
@@ -34,13 +33,11 @@ pub async fn wait_for_balance(client: &Client, timeout: Duration) -> anyhow::Res
     }
 }
 
-pub async fn wait_for_removal(client: &Client, ids: &[NodeId]) -> anyhow::Result<()> {
+pub async fn wait_for_removal(client: &Client, id: NodeId) -> anyhow::Result<()> {
     let mut progress = MoveProgress::new();
-    while progress.fetch_health(client).await?.nodes.iter().any(|node| ids.contains(&node.id)) {
+    while progress.fetch_health(client).await?.nodes.iter().any(|node| node.id == id) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    // Until then, a node that is cut off may accept a removed node's certificate.
-    tokio::time::sleep(REVOCATION_LEASE).await;
     Ok(())
 }
 
