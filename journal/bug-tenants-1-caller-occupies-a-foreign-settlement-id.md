@@ -1,6 +1,6 @@
 # tenants-1: A caller can occupy the ID of another namespace's settlement
 
-Status: open. The search now takes 2^40 hashes instead of one.
+Status: open.
 
 **Found by** a model that tested three real nodes, after the weakness was suspected from the format.
 
@@ -15,11 +15,11 @@ which got that refund's ID. The shop's refund was then `id_conflict`, with the m
 | The tag in the marker | One in 2^23 random IDs becomes invalid, stored ones included. |
 | A secret salt per namespace | A restore that loses the salt turns a repeated refund into a second one. |
 | The client tries further IDs after a conflict | They are as predictable as the first. |
-| **BLAKE3 for the last 40 bits** | Chosen. The family must remain the routing hash of earlier releases, so its 48 bits add no work. |
+| BLAKE3 for the last 40 bits | Built, and withdrawn. One targeted key still costs only 2^40 hashes. And 0.5.0 has stored the IDs of XXH3, so a retry after the upgrade would have paid again. The family must remain the routing hash of earlier releases, so its 48 bits add no work. |
 
-**What remains.** One targeted key costs 2^40 hashes, which is within reach of a graphics card. A key that others cannot guess, such as a random UUID, cannot be targeted.
+**What remains.** A key that others can guess is occupied within seconds. A key that others cannot guess, such as a random UUID, cannot be targeted.
 
 **Accidental collisions**, computed: n settlements have n^2 / 2^89 colliding pairs of different payments. At 2^18 per second, that is 0.11 in the first year and 11 in ten years.
 A payment with 1,000 settlements has a pair with a probability of 5 * 10^-7. The later settlement is `id_conflict`, moves nothing, and commits with another key.
 
-**Tests.** `key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace`, and the expected failure `known_bug_searched_key_occupies_no_settlement_of_another_namespace`.
+**Test.** The expected failure `known_bug_key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace`.

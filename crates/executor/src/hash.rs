@@ -96,14 +96,6 @@ pub fn hash_counters(counters: &Counters) -> u64 {
     sum_weighted_words(counters.to_words())
 }
 
-/// Extends a checksum with independent products. Every change of one word changes it.
-#[inline(always)]
-pub fn chain_words<const COUNT: usize>(checksum: u64, mut words: [u64; COUNT]) -> u64 {
-    // Without this, changes of the highest bits of two words would cancel.
-    words.iter_mut().for_each(|word| *word ^= *word >> 32);
-    chain_word(checksum, sum_weighted_words(words))
-}
-
 /// The weights are odd, so every change of one word changes the sum.
 #[inline(always)]
 fn sum_weighted_words<const COUNT: usize>(words: [u64; COUNT]) -> u64 {

@@ -5,11 +5,11 @@
 //! | 48 | The *family*: the routing hash of the first payment in the chain of parents, rounded |
 //! | 39 | [`MARKER`] |
 //! | 1 | Set in an expiry |
-//! | 40 | The BLAKE3 hash of the parent and the key, never 0 |
+//! | 40 | A hash of the parent and the key, never 0 |
 //!
 //! Such an ID is routed by its family, so it is in its parent's shard for every shard count.
 //! Unrelated payments can have the same family, and a caller can choose one, because XXH3 is
-//! invertible. So only the last 40 bits protect another caller's ID.
+//! invertible. History stores these IDs, so another derivation would make a retry a new settlement.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,9 +31,8 @@ impl PaymentId {
 
     /// Returns the ID of the settlement of this payment that has `key`.
     pub fn derive_settlement_id(self, key: Self) -> Self {
-        let hash = blake3::hash([self.0.to_le_bytes(), key.0.to_le_bytes()].as_flattened());
-        let hash = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
-        Self(self.derive_family_id().0 | (hash & HASH_MASK).max(1))
+        let hash = xxh3_64([self.0.to_le_bytes(), key.0.to_le_bytes()].as_flattened());
+        Self(self.derive_family_id().0 | (u128::from(hash) & HASH_MASK).max(1))
     }
 
     /// Returns the ID of the expiry of this hold. No key has it, but another hold's expiry may,

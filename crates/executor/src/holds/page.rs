@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{AccountId, AssetId, MAX_AMOUNT, PaymentId};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::hash::chain_words;
 use crate::table::{prefetch_lines, prefetch_value};
 
 pub const PAGE_HOLD_COUNT: usize = 256;
@@ -112,9 +112,11 @@ impl OpenHold {
     }
 }
 
-#[inline(always)]
+#[inline]
 pub fn hash_words(words: &HoldWords) -> u64 {
-    chain_words(0, *words)
+    let mut bytes = [[0; 8]; HOLD_WORD_COUNT];
+    bytes.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
+    xxh3_64(bytes.as_flattened())
 }
 
 /// Returns the payee and the reference.

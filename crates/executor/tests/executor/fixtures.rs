@@ -5,7 +5,8 @@ use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::generators::generate_released_scenario;
+use crate::generators::{generate_released_scenario, generate_scenario};
+use crate::hold_properties::execute_scenario;
 use crate::operations::*;
 use crate::row::{BlockReport, Row};
 
@@ -58,6 +59,24 @@ fn random_blocks_of_released_rules_have_the_released_effects() {
         hash
     });
     assert_eq!(actual, [2873461192542255994, 15765299479302400091]);
+}
+
+/// The hash is that of the effects of release 0.5.0, whose cut blocks a later release may execute.
+#[test]
+fn random_wallet_blocks_of_rules_5_have_the_released_effects() {
+    let mut hash = 0;
+    for scenario in (0..300).map(generate_scenario) {
+        let mut row = scenario.create_row().use_rules_version(RulesVersion(5));
+        for report in scenario.blocks.iter().map(|operations| row.execute_block(operations)) {
+            let effects = report.finished.iter().map(|finished| &finished.effects);
+            hash = effects.fold(hash, |hash, bytes| xxh3_64_with_seed(bytes, hash));
+        }
+    }
+    for (_, blocks) in (0..100).map(execute_scenario) {
+        let effects = blocks.iter().flat_map(|it| &it.report.finished).map(|it| &it.effects);
+        hash = effects.fold(hash, |hash, bytes| xxh3_64_with_seed(bytes, hash));
+    }
+    assert_eq!(hash, 17537274341982561207);
 }
 
 fn create_samples(version: RulesVersion) -> Vec<(String, Vec<u8>)> {

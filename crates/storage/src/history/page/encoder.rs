@@ -16,7 +16,7 @@ use crate::history::key::IdHash;
 /// Replaces [`PAGE_OPERATION_COUNT`] in a block with actual legs, whose records are larger. A lookup
 /// reads and verifies a whole page. The page count determines the export order, so it must stay the
 /// same in each block that a release up to 0.4.0 can have written.
-const SMALL_PAGE_OPERATION_COUNT: usize = 16;
+const SMALL_PAGE_OPERATION_COUNT: usize = 32;
 /// With its share of the body's header, rounded up.
 const TYPICAL_LEG_BYTES: usize = 24;
 /// With its actual legs.
