@@ -166,6 +166,27 @@ impl DecidedBlock {
         source.iter_records().filter(predicate).for_each(|record| self.push_record(record));
     }
 
+    /// Returns this block with the actors that only `other` has, or `None` if the two differ in anything
+    /// else. After a restart, a replica of release 0.5.0 stored no actor for a deferred payment.
+    pub fn merge_actors(&self, other: &Self) -> Option<Self> {
+        let mut copies = [self.clone(), other.clone()];
+        for (copy, source) in copies.iter_mut().zip([other, self]) {
+            let select_actor = |index| match copy.operations.get_actor(index) {
+                ActorId::NONE => source.operations.get_actor(index),
+                actor => actor,
+            };
+            let actors = Vec::from_iter((0..copy.operations.len()).map(select_actor));
+            copy.operations.replace_actors(actors);
+        }
+        let [merged, other] = copies;
+        (merged == other).then_some(merged)
+    }
+
+    /// Returns whether two replicas have stored the same block. See [`Self::merge_actors`].
+    pub fn are_equivalent(left: Option<&Self>, right: Option<&Self>) -> bool {
+        left == right || left.zip(right).is_some_and(|(it, other)| it.merge_actors(other).is_some())
+    }
+
     /// Returns the records that name one of `sorted_accounts`.
     pub fn select_accounts(&self, sorted_accounts: &[AccountId]) -> Self {
         let is_selected = |account: &AccountId| sorted_accounts.binary_search(account).is_ok();

@@ -163,6 +163,12 @@ impl OperationTable {
         }
     }
 
+    /// Takes the actor of each row.
+    pub fn replace_actors(&mut self, actors: impl IntoIterator<Item = ActorId>) {
+        self.actors.clear();
+        self.set_actors(0, actors);
+    }
+
     /// Returns the body of a row of this table.
     #[inline(always)]
     pub fn get_body(&self, row: &OperationRow) -> BodyView<'_> {
@@ -222,6 +228,30 @@ impl OperationTable {
 
     pub fn iter_operations(&self) -> impl ExactSizeIterator<Item = Operation> + '_ {
         (0..self.len()).map(|index| self.get_operation(index))
+    }
+
+    /// Yields all that the table stores for each row. [`Self::from_entries`] is its inverse.
+    pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = (Operation, ActorId)> + '_ {
+        // A new column fails to compile here. Checkpoints and comparisons have only these items.
+        let Self {
+            rows,
+            actors: _,
+            legs: _,
+            memos: _,
+            memo_ranges: _,
+            bodies: _,
+            transfer_row_count: _,
+        } = self;
+        (0..rows.len()).map(|index| (self.get_operation(index), self.get_actor(index)))
+    }
+
+    pub fn from_entries(entries: impl IntoIterator<Item = (Operation, ActorId)>) -> Self {
+        let mut table = Self::default();
+        for (index, (operation, actor)) in entries.into_iter().enumerate() {
+            table.push_operation(operation);
+            table.set_actors(index, [actor]);
+        }
+        table
     }
 
     #[inline]
@@ -325,8 +355,7 @@ impl OperationTable {
 
 impl PartialEq for OperationTable {
     fn eq(&self, other: &Self) -> bool {
-        self.iter_operations().eq(other.iter_operations())
-            && (0..self.len()).all(|index| self.get_actor(index) == other.get_actor(index))
+        self.iter_entries().eq(other.iter_entries())
     }
 }
 
