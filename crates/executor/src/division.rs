@@ -123,7 +123,7 @@ pub fn check_divided_accounts(owner: &Owner, table: &AccountTable) -> Result<(),
 pub struct Division<'a> {
     received: &'a ReceivedDemands<'a>,
     is_first_pass: bool,
-    has_renewals: bool,
+    options: ExecutionOptions,
     records: &'a mut MessagesBuilder,
     /// By source. Valid only if the share at that index has the same source.
     share_indices: Vec<usize>,
@@ -157,7 +157,7 @@ impl<'a> Division<'a> {
         Self {
             received,
             is_first_pass,
-            has_renewals: options.has_renewals(),
+            options,
             records,
             share_indices: vec![0; options.shard_count.to_usize()],
             shares: Vec::new(),
@@ -205,11 +205,13 @@ impl<'a> Division<'a> {
             let (amount, gross) = (amounts[Limit::Cap as usize], &mut used_amounts.gross[side]);
             *gross = (gross.checked_sub(amount))
                 .ok_or_else(|| DecodeError::from_value("renewed amount", amount, 0..=*gross))?;
+            let count = (self.options)
+                .compute_returned_count(demand.count, || used_amounts.extension.counts[side]);
             (used_amounts.extension.subtract_deltas(
                 demand.get_kind(),
                 demand.get_side(),
                 self.received.get_total(demand),
-                demand.count,
+                count,
             ))
             .ok_or(DecodeError::Malformed("a renewal exceeds its reservation"))?;
             if [account.limits.debits_frozen, account.limits.credits_frozen][side] {
@@ -219,6 +221,9 @@ impl<'a> Division<'a> {
             for totals in [&mut totals[side], &mut self.add_entry(demand).totals[side]] {
                 totals.iter_mut().zip(amounts).for_each(|(total, amount)| *total += amount);
             }
+        }
+        if !self.options.has_exact_counts() {
+            used_amounts.extension.clamp_counts(account);
         }
         let mut is_limited = false;
         for side in Side::ALL {
@@ -251,12 +256,16 @@ impl<'a> Division<'a> {
                 _ if last_entry == Some(demand.entry_index) => continue,
                 _ if has_period_grant && is_budget_sent => Grant::Shared,
                 _ if has_period_grant => Grant::PeriodLimited(budget, period_budget),
-                [[None, None], [None, None]] if self.has_renewals && self.is_first_pass => {
+                [[None, None], [None, None]]
+                    if self.options.has_renewals() && self.is_first_pass =>
+                {
                     Grant::Full
                 }
                 [[None, None], [None, None]] => continue,
                 _ if is_budget_sent => Grant::Shared,
-                [[Some(grant), None], [None, None]] if self.has_renewals => Grant::Floor(grant),
+                [[Some(grant), None], [None, None]] if self.options.has_renewals() => {
+                    Grant::Floor(grant)
+                }
                 budget => Grant::Limited(budget),
             };
             push_grant(self.records, demand, grant);

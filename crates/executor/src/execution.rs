@@ -75,8 +75,11 @@ impl StagedBlock {
         }
         let (requester, outbox) =
             Requester::start_first_pass(worklist, &deduplication.admitted, requests, options);
+        // Release 0.5.0 could cut a trigger under earlier rules, whose effects cannot record an expiry.
+        let has_expiry_trigger =
+            input.has_expiry_trigger && input.rules_version >= RulesVersion::WALLET;
         // Repeats count too, because it is not known yet whether they execute.
-        let is_marked = input.has_expiry_trigger || has_planned_operation(&input.operations);
+        let is_marked = has_expiry_trigger || has_planned_operation(&input.operations);
         let outbox = mark_messages(outbox, is_marked, options.shard_count);
         let decisions = Decisions {
             timestamp_micros: input.timestamp_micros,
@@ -100,7 +103,7 @@ impl StagedBlock {
                 decisions,
                 supply_positions,
                 planned_positions,
-                has_expiry_trigger: input.has_expiry_trigger,
+                has_expiry_trigger,
                 max_open_hold_count: input.max_open_hold_count,
                 actors: input.actors,
                 settlement_plan: None,

@@ -5,6 +5,8 @@ use mergeledger_types::ShardCount;
 
 use crate::MAX_PASS_COUNT;
 use crate::hash::HashSeed;
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// The pass limit of rules version 1.
 pub const VERSION1_MAX_PASS_COUNT: u8 = 3;
@@ -39,6 +41,30 @@ impl ExecutionOptions {
     #[inline(always)]
     pub fn has_netting(self) -> bool {
         self.rules_version >= RulesVersion::NETTING
+    }
+
+    /// Returns whether count limits count each delta. Under earlier rules, release 0.5.0 counted each
+    /// demand, renewal and release as 1, and the blocks that it cut keep those outcomes.
+    pub fn has_exact_counts(self) -> bool {
+        self.rules_version >= RulesVersion::WALLET
+    }
+
+    /// Returns how much a renewal or release of `delta_count` deltas takes from `used_count`. Inexact
+    /// counts saturate, because one demand can have several renewals and releases.
+    #[inline(always)]
+    pub fn compute_returned_count(
+        self,
+        delta_count: u32,
+        get_used_count: impl FnOnce() -> Option<u64>,
+    ) -> u32 {
+        if self.has_exact_counts() {
+            return delta_count;
+        }
+        #[cfg(feature = "planted-bugs")]
+        if is_planted(PlantedBug::InexactCountUnderflows) {
+            return 1;
+        }
+        u32::from(get_used_count() > Some(0))
     }
 
     /// See the module `renewal`.

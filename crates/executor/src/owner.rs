@@ -14,10 +14,11 @@ use mergeledger_types::{
 };
 
 use crate::cap_window::CapWindow;
-use crate::delta::{DemandKind, Side};
+use crate::delta::{DemandKind, Limit, Side};
 use crate::demand::{AccountOperation, ReceivedClass, ReceivedDemands, decode_account_operations};
 use crate::inbox::Inbox;
 use crate::message::GrantRecord;
+use crate::options::ExecutionOptions;
 use crate::priority::{ShardOrder, ShardSequence};
 use crate::release::Release;
 use crate::release::held_changes::HeldChange;
@@ -220,10 +221,14 @@ impl Owner {
     }
 
     /// Takes positions of demands and their releases.
-    pub fn release_amounts(&mut self, releases: &[(usize, Release)]) -> Result<(), DecodeError> {
+    pub fn release_amounts(
+        &mut self,
+        releases: &[(usize, Release)],
+        options: ExecutionOptions,
+    ) -> Result<(), DecodeError> {
         let indices = releases.iter().map(|release| self.targets[release.0].get_usage_index());
         indices.filter_map(|index| self.usages.get(index)).for_each(prefetch_value);
-        for &(position, release @ Release { amount, .. }) in releases {
+        for &(position, Release { amount, count }) in releases {
             let target = self.targets[position];
             if let Some(usage) = self.usages.get_mut(target.get_usage_index())
                 && target.get_kind() != DemandKind::Void
@@ -234,10 +239,13 @@ impl Owner {
                 let used_amount = (used_amount.checked_sub(gross_amount)).ok_or_else(|| {
                     DecodeError::from_value("released amount", amount, 0..=used_amount)
                 })?;
+                let count = options.compute_returned_count(count, || {
+                    self.extensions.get_extension(target.get_usage_index()).counts[side as usize]
+                });
                 (self.extensions.subtract_deltas(
                     target.get_usage_index(),
                     target.get_class(),
-                    release,
+                    Release { amount, count },
                 ))
                 .filter(|&gross_part| gross_part <= used_amount)
                 .ok_or(DecodeError::Malformed("a release exceeds its reservation"))?;
@@ -288,6 +296,30 @@ impl Owner {
         let usage = &mut self.usages[usage_index];
         let used_amount = usage.get_amount(side, &self.large_amounts) + u128::from(amount);
         usage.set_amount(side, used_amount, &mut self.large_amounts);
+    }
+
+    /// Follows a block's last releases. An inexact count can then exceed its limit.
+    pub fn clamp_counts(&mut self, table: &AccountTable) {
+        for &usage_index in &self.checked_usage_indices {
+            let account = self.get_staged_account(table, usage_index);
+            if account.limits.periods.get_count_limits() != [None; 2] {
+                self.extensions.get_or_insert_extension(usage_index).clamp_counts(&account);
+            }
+        }
+    }
+
+    /// Counts a demand of rules version 1. Returns false if its side has reached a count limit.
+    pub fn try_count_demand(&mut self, table: &AccountTable, target: Target) -> bool {
+        let (usage_index, side) = (target.get_usage_index(), target.get_side());
+        let account =
+            (usage_index < self.usages.len()).then(|| self.get_staged_account(table, usage_index));
+        let max_count = account.and_then(|account| Limit::PeriodCount.compute_cap(&account, side));
+        let Some(max_count) = max_count else { return true };
+        let extension = self.extensions.get_or_insert_extension(usage_index);
+        let count = extension.counts[side as usize].get_or_insert(0);
+        let is_below_limit = *count < max_count;
+        *count += u64::from(is_below_limit);
+        is_below_limit
     }
 
     /// Like [`Self::add_used_amount`], for a sweep.

@@ -22,6 +22,8 @@ pub enum PlantedBug {
     MidnightKeepsCount,
     /// The count of debits starts at 0 in each block.
     BlockResetsCount,
+    /// Under the rules before version 5, a renewal or release takes 1 also from a count of 0.
+    InexactCountUnderflows,
     /// Each block of a window gets the whole per-block cap.
     BlockResetsCapUsage,
     /// The usage of a per-block cap outlasts every second window.

@@ -74,11 +74,14 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
         return Ok(Some(outbox));
     }
     let is_renewal = step > 0 && options.has_renewals();
-    let received = if is_renewal {
+    let mut received = if is_renewal {
         decode_renewals(inbox, owner)?
     } else {
         owner.decode_demands(inbox, ShardSequence::Interleaved)?
     };
+    if !options.has_exact_counts() {
+        received.demands.iter_mut().for_each(|demand| demand.count = 1);
+    }
     let mut records = MessagesBuilder::default();
     if step == 0 {
         if received.has_settlement_marker
@@ -89,7 +92,10 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
         for (source, refusal) in owner.apply_account_operations::<Grant>(table, &received)? {
             records.push_record(source, &refusal);
         }
-    } else if !apply_releases(owner, &received)? {
+    } else if !apply_releases(owner, &received, options)? {
+        if !options.has_exact_counts() {
+            owner.clamp_counts(table);
+        }
         return check_divided_accounts(owner, table).map(|()| None);
     } else if step / ROUND_COUNT == options.max_pass_count {
         let expected = 0..options.max_pass_count;
@@ -106,7 +112,11 @@ fn handle_demands(input: StepInput) -> Result<Option<Outbox>, DecodeError> {
 }
 
 /// Returns whether any shard has demands, which is equal on all shards.
-fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool, DecodeError> {
+fn apply_releases(
+    owner: &mut Owner,
+    received: &ReceivedDemands,
+    options: ExecutionOptions,
+) -> Result<bool, DecodeError> {
     let (mut releases, mut has_demands) = (Vec::new(), !received.demands.is_empty());
     releases.reserve(received.suffixes.iter().map(|suffix| suffix.1.len() / 2).sum());
     for &(source, suffix) in &received.suffixes {
@@ -122,7 +132,7 @@ fn apply_releases(owner: &mut Owner, received: &ReceivedDemands) -> Result<bool,
             Ok(())
         })?;
     }
-    owner.release_amounts(&releases)?;
+    owner.release_amounts(&releases, options)?;
     Ok(has_demands)
 }
 

@@ -250,6 +250,13 @@ impl UsageExtension {
         }
     }
 
+    /// Lowers each inexact count to what its limit still allows. `account` is as of the start of the block.
+    pub fn clamp_counts(&mut self, account: &Account) {
+        for (side, count) in Side::ALL.into_iter().zip(&mut self.counts) {
+            *count = (*count).min(Limit::PeriodCount.compute_cap(account, side).or(*count));
+        }
+    }
+
     /// Returns the part of the gross amount of `side` that refunds, sweeps and holds have reserved.
     pub fn sum_gross_parts(&self, side: Side) -> u128 {
         self.exempt_amounts[side as usize]

@@ -62,7 +62,9 @@ fn handle_demands(input: StepInput) -> Result<Outbox, DecodeError> {
     demands.sort_by_key(|demand| demand.1.rank.0);
     let mut short_targets = Vec::new();
     for (target, demand @ &ReceivedDemand { source, entry_index, .. }) in demands {
-        let remaining = get_unused_allowance(owner, table, target).get_amount();
+        let is_counted = owner.try_count_demand(table, target);
+        let allowance = get_unused_allowance(owner, table, target).get_amount();
+        let remaining = if is_counted { allowance } else { 0 };
         let smallest = received.get_limit_demand(demand, Limit::Cap).smallest.min(u64::MAX.into());
         let mut grant = demand.amounts.total;
         // A saturated total always counts as short-granted.
@@ -96,7 +98,7 @@ fn handle_releases(input: StepInput, is_last_pass: bool) -> Result<Outbox, Decod
         short_grants.extend(smallest_excluded.map(|amount| (source, entry_index, target, amount)));
         Ok(())
     })?;
-    owner.release_amounts(&releases)?;
+    owner.release_amounts(&releases, options)?;
 
     let (mut records, mut has_fitting_delta) = (Vec::new(), false);
     for (source, entry_index, target, smallest_excluded) in short_grants {

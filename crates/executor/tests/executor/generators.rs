@@ -60,6 +60,13 @@ pub fn generate_released_scenario(seed: u64) -> Scenario {
     generate_blocks(seed, 0.0, false, false, Clock::DEFAULT)
 }
 
+/// Has count limits, which release 0.5.0 also accepted under the rules of earlier releases.
+pub fn generate_count_limit_scenario(seed: u64, rules_version: RulesVersion) -> Scenario {
+    let probability = [0.05, 0.2, 0.7][(seed % 3) as usize];
+    let scenario = generate_blocks(seed, probability, seed % 5 < 2, true, Clock::DEFAULT);
+    Scenario { rules_version, first_netting_block: BlockNumber(0), ..scenario }
+}
+
 fn generate_blocks(
     seed: u64,
     period_cap_probability: f64,

@@ -3,6 +3,7 @@
 mod cap_windows;
 mod contention;
 mod decoding;
+mod earlier_rules;
 mod fixtures;
 mod generators;
 mod hold_model;
