@@ -23,7 +23,7 @@ use crate::handover::Handover;
 use crate::leader::Leader;
 use crate::marker::Marker;
 use crate::message::{CommandRequest, Leadership, Message};
-use crate::persistence::{WriteQueue, WriteResult, has_released_marker_file};
+use crate::persistence::{MarkerFile, WriteQueue, WriteResult, has_released_marker_file};
 use crate::proxy::ProxySelector;
 use crate::recovery::Recovery;
 use crate::relay::REPORT_DELAY_DIVISOR;
@@ -97,15 +97,21 @@ impl Sequencer {
 
     /// Fails if release 0.4.0 has left the ledger locked for a replay. Changes no file.
     ///
-    /// Only voters store that lock. For a release's directory of another node, returns the known nodes.
+    /// Only voters store that lock, and one may have missed it. So for a directory of such a release,
+    /// it returns the known nodes, each with whether it is a voter.
     pub fn check_replay_lock(
         disk: Arc<dyn Disk>,
         node: NodeId,
-    ) -> Result<Option<Vec<NodeRecord>>, StorageError> {
+    ) -> Result<Option<Vec<(NodeRecord, bool)>>, StorageError> {
         let is_released = has_released_marker_file(&*disk);
         let segment_bytes = SequencerLimits::default().log_segment_bytes;
         let (_, stored) = WriteQueue::open_for_node(disk, segment_bytes, Some(node))?;
-        Ok((is_released && !stored.is_voter(node)).then_some(stored.marker_file.nodes))
+        let MarkerFile { nodes, voters, .. } = stored.marker_file;
+        let add_role = |record: NodeRecord| {
+            let is_voter = voters.contains(&record.id);
+            (record, is_voter)
+        };
+        Ok(is_released.then(|| nodes.into_iter().map(add_role).collect()))
     }
 
     #[cfg(feature = "planted-bugs")]
