@@ -31,7 +31,7 @@ pub(crate) struct Follower {
     has_registered: bool,
     has_logged_end: bool,
     /// The configuration version and the last block of the previous update.
-    delivered: Option<(u64, BlockNumber)>,
+    delivered: Option<(u64, usize, BlockNumber)>,
 }
 
 impl Follower {
@@ -69,7 +69,7 @@ impl Follower {
 
     /// Returns the configuration version and the last block of the previous update.
     pub fn get_delivered_state(&self) -> Option<(u64, BlockNumber)> {
-        self.delivered
+        self.delivered.map(|(config_version, _, last_block)| (config_version, last_block))
     }
 
     /// Returns the newest committed position that this node is known to have followed.
@@ -174,10 +174,10 @@ impl Follower {
         {
             tracing::error!("{end}");
         }
-        let current = (state.config.version, state.last_block);
+        let current = (state.config.version, state.lost_nodes.len(), state.last_block);
         let owns_lineage = state.ownership.get_ledger_state().owns_lineage();
         if is_lineage_durable && owns_lineage && self.delivered != Some(current) {
-            let (_, delivered_block) = self.delivered.replace(current).unwrap_or_default();
+            let (.., delivered_block) = self.delivered.replace(current).unwrap_or_default();
             context.outputs.push(SequencerOutput::Update(FeedUpdate {
                 config: state.config.clone(),
                 archive: state.archive.clone(),
@@ -185,6 +185,7 @@ impl Follower {
                 watermark: state.watermark,
                 watermark_digests: Arc::clone(&state.watermark_digests),
                 last_block: state.last_block,
+                lost_nodes: state.lost_nodes.clone(),
                 report_loss_time,
                 next_cut: context.next_cut,
                 idle_blocks: state.idle_blocks.list_blocks(),

@@ -64,7 +64,10 @@ mod voter;
 mod voter_log;
 mod watermark;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveState;
@@ -139,6 +142,8 @@ pub struct FeedUpdate {
     /// after an upgrade from a release before 0.5.0.
     pub watermark_digests: Arc<[ShardDigest]>,
     pub last_block: BlockNumber,
+    /// Declared lost, and not registered since.
+    pub lost_nodes: BTreeSet<NodeId>,
     /// Since then, the leader has missed this node's reports, and no proxy has been found.
     pub report_loss_time: Option<MonotonicTime>,
     /// According to the last push that announced one.

@@ -23,7 +23,9 @@ use mergeledger_types::{MonotonicTime, NodeId};
 
 pub(crate) use self::blocker::RecoveryBlocker;
 pub(crate) use self::plan::has_all_revocations;
-use self::plan::{RecoveryPlan, Statuses, VoterView, check_voter_answers, plan_recovery};
+use self::plan::{
+    RecoveryPlan, Statuses, VoterView, check_voter_answers, collect_lost_nodes, plan_recovery,
+};
 use self::prober::{Prober, get_full_round_delay};
 use self::witnesses::Witnesses;
 use crate::consensus::ClockSample;
@@ -290,9 +292,12 @@ impl Recovery {
         self.renew_ballot(context);
         let attempt = self.attempt.as_mut().expect("renew_ballot starts an attempt");
         if attempt.is_complete(plan) {
+            let lost_nodes = collect_lost_nodes(&self.collect_statuses());
             let Attempt { ballot, mut promises, .. } = self.attempt.take()?;
             self.unused_ballot = None;
-            let state = promises.get_mut(&plan.source?)?.final_state.take()?;
+            let mut state = promises.get_mut(&plan.source?)?.final_state.take()?;
+            let is_member = |node: &NodeId| state.config.find_node(*node).is_some();
+            state.lost_nodes.extend(lost_nodes.into_iter().filter(is_member));
             let boot_nonces =
                 promises.iter().map(|(&node, p)| (node, p.status.boot_nonce)).collect();
             promises.retain(|_, promise| !promise.is_durable);

@@ -170,6 +170,12 @@ fn filter_awaited_nodes(
     statuses: &Statuses,
     nodes: impl IntoIterator<Item = NodeId>,
 ) -> impl Iterator<Item = NodeId> {
+    let lost_nodes = collect_lost_nodes(statuses);
+    nodes.into_iter().filter(move |node| !statuses.contains_key(node) && !lost_nodes.contains(node))
+}
+
+/// Returns the nodes that have not answered, and have been declared lost during this outage.
+pub(super) fn collect_lost_nodes(statuses: &Statuses) -> BTreeSet<NodeId> {
     let voter_statuses = statuses.values().filter(|status| status.log.is_some());
     let newest_commit = voter_statuses.filter_map(|status| status.marker.get_position()).max();
     let current_statuses = statuses.values().filter(|status| match status.declaration_position {
@@ -178,8 +184,8 @@ fn filter_awaited_nodes(
         None => (status.marker.get_position().zip(newest_commit))
             .is_none_or(|(own, commit)| own.generation >= commit.generation),
     });
-    let lost_nodes: BTreeSet<_> = current_statuses.flat_map(|s| &s.lost_nodes).copied().collect();
-    nodes.into_iter().filter(move |node| !statuses.contains_key(node) && !lost_nodes.contains(node))
+    let declared_nodes = current_statuses.flat_map(|status| &status.lost_nodes).copied();
+    declared_nodes.filter(|node| !statuses.contains_key(node)).collect()
 }
 
 /// A first start looks the same as a cluster whose voters were all emptied, except on the other
