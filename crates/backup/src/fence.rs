@@ -1,18 +1,22 @@
 //! Ends the ledgers that a restore replaces. See `journal/heads-and-seals.md`.
 
 use std::collections::{HashMap, HashSet};
+use std::iter::successors;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use mergeledger_archive::Archive;
 use mergeledger_protocol::archive::Seal;
+use mergeledger_protocol::{backup::RestoreRequest, extensible};
 use mergeledger_storage::Heads;
-use mergeledger_types::{ClusterId, Lineage};
+use mergeledger_types::{BlockNumber, ClusterId, Lineage};
 
-use crate::plan::RestoreTarget;
+use crate::plan::{Plan, RestoreTarget};
 
 /// A running cluster writes a head per second.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
+/// A release before 0.5.0 writes no head, but a restore point every 10 s.
+const POINT_WATCH_DURATION: Duration = Duration::from_secs(25);
 
 /// The newest head of every lineage in an archive, at one time.
 pub struct HeadWatch {
@@ -24,12 +28,25 @@ pub struct HeadWatch {
 #[derive(Clone, Copy, Default)]
 struct Observation {
     head_number: u64,
-    /// The other fields are then those of an earlier head.
+    /// See [`Heads::find_last_block`].
+    last_block: BlockNumber,
+    /// The following fields are then those of an earlier head.
     is_head_corrupt: bool,
     seal: Option<Seal>,
     cluster_id: Option<ClusterId>,
-    /// The lineage that this one was restored from.
+    /// The lineage that this one has replaced. A rehearsal replaces none.
     parent: Option<Lineage>,
+}
+
+impl Observation {
+    /// Returns how long the lineage must stay unchanged before its cluster counts as stopped.
+    fn get_watch_duration(&self) -> Duration {
+        match (self.seal, self.head_number, self.last_block.0) {
+            (Some(_), ..) | (None, 0, 0) => Duration::ZERO,
+            (None, 0, _) => POINT_WATCH_DURATION,
+            (None, ..) => WATCH_DURATION,
+        }
+    }
 }
 
 impl HeadWatch {
@@ -83,13 +100,31 @@ impl HeadWatch {
     /// Fails if a ledger that a restore of `lineage` replaces is running. Returns whether they have
     /// been watched for long enough.
     pub fn check_heads(&self, lineage: Lineage) -> anyhow::Result<bool> {
-        let mut may_be_running = false;
+        let (elapsed_time, mut min_duration) = (self.start_time.elapsed(), Duration::ZERO);
         for (lineage, observation) in self.iter_related(lineage) {
-            let number = Heads { archive: &self.archive, lineage }.find_newest_number()?;
-            ensure!(number == observation.head_number, describe_running_ledger(lineage));
-            may_be_running |= number > 0 && observation.seal.is_none();
+            let heads = Heads { archive: &self.archive, lineage };
+            let number = heads.find_newest_number()?;
+            // The other nodes upload tails even if the leader cannot write heads.
+            let has_new_block = observation.seal.is_none()
+                && heads.find_last_block(number)? > observation.last_block;
+            ensure!(
+                number == observation.head_number && !has_new_block,
+                describe_running_ledger(lineage)
+            );
+            min_duration = min_duration.max(observation.get_watch_duration());
         }
-        Ok(!may_be_running || self.start_time.elapsed() >= WATCH_DURATION)
+        Ok(elapsed_time >= min_duration)
+    }
+
+    /// Returns the other ledgers that a restore of `lineage` ends, and whose outcomes it lacks: those
+    /// that no restore has replaced yet, except for the ancestors of `lineage`.
+    pub fn list_discarded_lineages(&self, lineage: Lineage) -> Vec<Lineage> {
+        let ancestors = successors(Some(lineage), |id| self.observations.get(id)?.parent);
+        let ancestors = Vec::from_iter(ancestors.take(self.observations.len() + 1));
+        let discarded = self.iter_related(lineage).filter(|(id, observation)| {
+            !ancestors.contains(id) && !matches!(observation.seal, Some(Seal::Restored { .. }))
+        });
+        discarded.map(|(id, _)| id).collect()
     }
 
     /// Call it once the restored data is verified, and [`Self::check_heads`] has returned true.
@@ -128,6 +163,22 @@ impl HeadWatch {
     }
 }
 
+/// Fails unless the newest head of every ledger that `request` replaces is its seal for `cluster_id`.
+pub fn verify_seals(request: &RestoreRequest, cluster_id: ClusterId) -> anyhow::Result<()> {
+    let plan: Plan = extensible::decode(&request.plan).context("the restore plan is malformed")?;
+    let expected_seal = Seal::Restored { block: request.origin.restored_block, cluster_id };
+    let watch = HeadWatch::start(Archive::open(&plan.url)?)?;
+    for (lineage, observation) in watch.iter_related(request.origin.lineage) {
+        ensure!(
+            observation.seal == Some(expected_seal) && !observation.is_head_corrupt,
+            "the newest head of lineage {lineage} in {} is not the seal of this restore, so another \
+             ledger could spend the same money; check that all nodes have the same archive there",
+            plan.url
+        );
+    }
+    Ok(())
+}
+
 fn list_lineages(archive: &Archive) -> anyhow::Result<Vec<Lineage>> {
     Ok(archive.list_directories("")?.iter().filter_map(|name| name.parse().ok()).collect())
 }
@@ -141,13 +192,16 @@ fn observe_lineage(archive: &Archive, lineage: Lineage) -> anyhow::Result<Observ
     };
     let head = head.unwrap_or_default();
     let cluster_id = head.ledger.as_ref().map(|ledger| ledger.cluster_id);
-    let parent = head.ledger.and_then(|ledger| ledger.origin).map(|origin| origin.lineage);
-    Ok(Observation { head_number, is_head_corrupt, seal: head.seal, cluster_id, parent })
+    let ledger = head.ledger.filter(|ledger| ledger.archive.rehearsed_lineage.is_none());
+    let parent = ledger.and_then(|ledger| ledger.origin).map(|origin| origin.lineage);
+    let (last_block, seal) = (heads.find_last_block(head_number)?, head.seal);
+    Ok(Observation { head_number, last_block, is_head_corrupt, seal, cluster_id, parent })
 }
 
 fn describe_running_ledger(lineage: Lineage) -> String {
     format!(
-        "the heads of lineage {lineage} advance, so its cluster or another restore is running; stop \
-         it, or end it without loss by `mergeledger backup seal`, or restore a copy with --rehearsal"
+        "the heads or blocks of lineage {lineage} advance, so its cluster or another restore is \
+         running; stop it, or end it without loss by `mergeledger backup seal`, or restore a copy \
+         with --rehearsal"
     )
 }

@@ -24,7 +24,7 @@ mod uploader;
 mod verification;
 
 pub use catalog::{Backup, list_backups};
-pub use fence::HeadWatch;
+pub use fence::{HeadWatch, verify_seals};
 pub use loss::UnacceptedLoss;
 pub use objects::{PointName, RestorePoint};
 pub use offline::back_up_directories;

@@ -1,6 +1,6 @@
 //! The operator's consent to a restore or a backup that may lack confirmed blocks.
 
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, Lineage};
 
 #[derive(Debug, thiserror::Error)]
 #[error("{reason}, so confirmed payments after block {last_block} may be lost; {remedy}")]
@@ -20,6 +20,11 @@ impl UnacceptedLoss {
              cluster is stopped for good; to restore only a trial copy, pass --rehearsal"
         );
         Self { last_block, reason, remedy }
+    }
+
+    pub(crate) fn new_for_other_ledger(last_block: BlockNumber, lineage: Lineage) -> Self {
+        let reason = format!("the restore also ends lineage {lineage}, which has the same money");
+        Self { reason, ..Self::new_for_restore(last_block) }
     }
 
     pub(crate) fn new_for_backup(last_block: BlockNumber, reason: String) -> Self {

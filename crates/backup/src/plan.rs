@@ -197,6 +197,7 @@ pub fn plan_restore(
         audit_log: point.audit_log.clone(),
         archive: archive_state,
         plan: plan.into(),
+        permits_founding: false,
     })
 }
 

@@ -53,6 +53,7 @@ impl RestoreSource {
     pub fn check_accepted_loss(
         &self,
         target: &RestoreTarget,
+        watch: &HeadWatch,
         cluster_id: Option<ClusterId>,
     ) -> anyhow::Result<()> {
         if target.is_rehearsal || target.accepted_last_block == Some(self.block) {
@@ -60,7 +61,10 @@ impl RestoreSource {
         }
         let heads = Heads { archive: &self.archive, lineage: self.point.lineage };
         if heads.find_sealed_block(cluster_id)?.is_some_and(|block| block <= self.block) {
-            return Ok(());
+            return match watch.list_discarded_lineages(heads.lineage).first() {
+                Some(&other) => Err(UnacceptedLoss::new_for_other_ledger(self.block, other).into()),
+                None => Ok(()),
+            };
         }
         let error = anyhow::Error::new(UnacceptedLoss::new_for_restore(self.block));
         Err(self.tail_errors.iter().cloned().fold(error, anyhow::Error::context))
@@ -142,11 +146,8 @@ pub(crate) type Failure = (BlockNumber, String);
 /// Reads no history, so the result may be another backup of the ledger than the one that is restored.
 pub fn find_restore_point(target: &RestoreTarget) -> anyhow::Result<RestorePoint> {
     let source = RestoreSource::list_candidates(target)?.swap_remove(0);
-    HeadWatch::start(source.archive.clone())?.check_successors(
-        source.point.lineage,
-        target,
-        None,
-    )?;
-    source.check_accepted_loss(target, None)?;
+    let watch = HeadWatch::start(source.archive.clone())?;
+    watch.check_successors(source.point.lineage, target, None)?;
+    source.check_accepted_loss(target, &watch, None)?;
     Ok(source.point)
 }

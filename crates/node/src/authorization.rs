@@ -206,8 +206,17 @@ mod tests {
             inherits_history: false,
             plan_hash: 0,
         };
-        let (origin_details, assets, audit_log, archive, plan) = Default::default();
-        let restore = RestoreRequest { origin, origin_details, assets, audit_log, archive, plan };
+        let (origin_details, assets, audit_log, archive, plan, permits_founding) =
+            Default::default();
+        let restore = RestoreRequest {
+            origin,
+            origin_details,
+            assets,
+            audit_log,
+            archive,
+            plan,
+            permits_founding,
+        };
         let (shard, block) = (ShardId(0), BlockSelector::AtLeast(BLOCK));
         let mut cases = vec![
             // `tests/cluster/scopes.rs` of the command line has a case for each operation.

@@ -74,6 +74,10 @@ pub struct RestoreRequest {
     pub archive: ArchiveState,
     /// Names the objects to read. The `backup` crate owns its encoding.
     pub plan: Bytes,
+    /// Starts no restore, but lets the node found the ledger from its complete one. Except in a
+    /// rehearsal, the node first verifies that the archive has the restore's seals.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub permits_founding: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use mergeledger_archive::Archive;
-use mergeledger_backup::{TailWriter, Uploader, restore_shards};
+use mergeledger_backup::{TailWriter, Uploader, restore_shards, verify_seals};
 use mergeledger_node::{BackupSource, Restorer};
 use mergeledger_protocol::backup::BackupStatus;
 use tokio::sync::oneshot;
@@ -28,7 +28,14 @@ enum StatusUpdate {
 }
 
 pub fn create_restorer(core_count: usize) -> Restorer {
-    Arc::new(move |job| restore_shards(job, core_count).map_err(|error| format!("{error:#}")))
+    Restorer {
+        restore_shards: Arc::new(move |job| {
+            restore_shards(job, core_count).map_err(|error| format!("{error:#}"))
+        }),
+        verify_seals: Arc::new(|request, cluster_id| {
+            verify_seals(request, cluster_id).map_err(|error| format!("{error:#}"))
+        }),
+    }
 }
 
 /// The threads end with the event loop.

@@ -67,9 +67,10 @@ impl Deployment {
         ensure!(config.version == 0, "the nodes' files are those of an existing cluster");
         if let Some(target) = restore_target {
             restore_nodes(&client, target).await?;
+        } else {
+            let permits = config.nodes.iter().map(|record| client.permit_founding(record.id));
+            futures_util::future::try_join_all(permits).await?;
         }
-        let permits = config.nodes.iter().map(|record| client.permit_founding(record.id));
-        futures_util::future::try_join_all(permits).await?;
         let lineage = client
             .get_lineage()
             .await

@@ -62,20 +62,29 @@ impl RestoreOptions {
     }
 }
 
-/// Returns once every node has restored its shards and, except in a rehearsal, the old ledger is sealed.
-pub(super) async fn restore_nodes(
+/// Returns once every node has restored its shards, and may found the ledger from them.
+pub(super) async fn restore_nodes(client: &Client, target: &RestoreTarget) -> anyhow::Result<()> {
+    let request = restore_and_seal(client, target).await?;
+    execute_request(client, &RestoreRequest { permits_founding: true, ..request }).await
+}
+
+/// Returns the request that all nodes have executed. A rehearsal seals nothing.
+async fn restore_and_seal(
     client: &Client,
     target: &RestoreTarget,
-) -> anyhow::Result<Origin> {
+) -> anyhow::Result<RestoreRequest> {
     let watch = block_in_place(|| HeadWatch::start(Archive::open(&target.url)?))?;
     let source = &block_in_place(|| RestoreSource::open(target))?;
     let (cluster_id, lineage) = (client.get_cached_config().cluster_id, source.point.lineage);
     watch.check_successors(lineage, target, Some(cluster_id))?;
-    block_in_place(|| source.check_accepted_loss(target, Some(cluster_id)))?;
+    block_in_place(|| source.check_accepted_loss(target, &watch, Some(cluster_id)))?;
     source.tail_errors.iter().for_each(|error| print_diagnostic!("warning: {error}"));
     if target.is_rehearsal {
         check_rehearsal_archive(client, target).await?;
         return restore_shards(client, target, source).await;
+    }
+    for other in watch.list_discarded_lineages(lineage) {
+        print_diagnostic!("warning: the restore also ends lineage {other}, and lacks its outcomes");
     }
     let watch_heads = async {
         while !block_in_place(|| watch.check_heads(lineage))? {
@@ -83,10 +92,10 @@ pub(super) async fn restore_nodes(
         }
         Ok(())
     };
-    let (origin, ()) = tokio::try_join!(restore_shards(client, target, source), watch_heads)?;
-    let seal = Seal::Restored { block: origin.restored_block, cluster_id };
+    let (request, ()) = tokio::try_join!(restore_shards(client, target, source), watch_heads)?;
+    let seal = Seal::Restored { block: request.origin.restored_block, cluster_id };
     block_in_place(|| watch.write_seals(lineage, seal))?;
-    Ok(origin)
+    Ok(request)
 }
 
 async fn check_rehearsal_archive(client: &Client, target: &RestoreTarget) -> anyhow::Result<()> {
@@ -118,7 +127,7 @@ async fn restore_shards(
     client: &Client,
     target: &RestoreTarget,
     source: &RestoreSource,
-) -> anyhow::Result<Origin> {
+) -> anyhow::Result<RestoreRequest> {
     let inherits_history = can_inherit_history(client, target, source).await?;
     if inherits_history && source.point.id != source.point.lineage {
         print_diagnostic!(
@@ -132,7 +141,7 @@ async fn restore_shards(
             block_in_place(|| plan_restore(source, inherits_history, supply.clone()))?;
         request.archive.rehearsed_lineage = target.is_rehearsal.then_some(source.point.lineage);
         execute_request(client, &request).await?;
-        let Some(error) = find_wrong_supply(client).await? else { return Ok(request.origin) };
+        let Some(error) = find_wrong_supply(client).await? else { return Ok(request) };
         supply = supply.choose_next_plan(error, &source.losses, target.accepts_wrong_supply)?;
         let remedy =
             match supply.corrections.is_empty() {
@@ -151,7 +160,10 @@ async fn restore_shards(
 
 async fn execute_request(client: &Client, request: &RestoreRequest) -> anyhow::Result<()> {
     let nodes: Vec<_> = client.get_cached_config().nodes.iter().map(|record| record.id).collect();
-    let message = format!("restoring block {}", request.origin.restored_block);
+    let message = match request.permits_founding {
+        true => "founding the ledger".to_owned(),
+        false => format!("restoring block {}", request.origin.restored_block),
+    };
     let bar = create_progress_bar(&message, Some(1000 * nodes.len() as u64));
     let restore_node = async |node: NodeId| {
         let (mut shown_permille, mut response_time) = (0, std::time::Instant::now());

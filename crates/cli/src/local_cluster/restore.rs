@@ -11,11 +11,14 @@ use super::{ATTEMPT_TIMEOUT, LocalCluster, POLL_INTERVAL};
 
 impl LocalCluster {
     pub(super) fn set_restore_target(&mut self, target: RestoreTarget) -> anyhow::Result<()> {
-        let is_founded =
-            self.deployment.load_lineage()?.is_some() || !self.manifest.needs_bootstrap;
+        // An interrupted restore may have founded the ledger, and is continued only with its options.
+        let is_pending = self.manifest.needs_bootstrap
+            && (self.deployment.load_lineage()?.is_none()
+                || self.manifest.restore_target.as_ref() == Some(&target));
         ensure!(
-            !is_founded || self.manifest.restore_target.as_ref() == Some(&target),
-            "{} already has a ledger; restore into a new directory",
+            is_pending,
+            "{} already has a ledger; restore into a new directory, or omit --restore-from to start \
+             that ledger",
             self.deployment.directory.display()
         );
         self.manifest.restore_target = Some(target);

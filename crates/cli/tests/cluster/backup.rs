@@ -109,19 +109,28 @@ fn restore_node(
     execute_restore_request(cluster, node, request)
 }
 
-#[tokio::main]
-pub async fn execute_restore_request(
+pub fn execute_restore_request(
     cluster: &TestCluster,
     node: NodeId,
     request: RestoreRequest,
 ) -> Result<(), ClientError> {
+    let progress = poll_restore_request(cluster, node, request)?;
+    assert_eq!(progress, RestoreProgress::Complete);
+    Ok(())
+}
+
+/// Repeats `request` until it is complete or has failed.
+#[tokio::main]
+pub async fn poll_restore_request(
+    cluster: &TestCluster,
+    node: NodeId,
+    request: RestoreRequest,
+) -> Result<RestoreProgress, ClientError> {
     let client = cluster.connect_client().await;
     loop {
         match client.restore_backup(node, request.clone()).await {
-            Ok(RestoreProgress::Complete) => return Ok(()),
-            Ok(RestoreProgress::Failed(error)) => panic!("{error}"),
             Ok(RestoreProgress::Running { .. }) | Err(ClientError::Timeout) => {}
-            Err(error) => return Err(error),
+            result => return result,
         }
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
@@ -388,13 +397,22 @@ fn bootstrap_continues_an_interrupted_restore() {
     wait_until("all nodes run", || cluster.get_node_statuses().len() == NODES.len());
     assert!(cluster.run_text("bootstrap", 1).contains("a restore is incomplete"));
 
-    for (node, block) in std::iter::zip(NODES, [Some(BlockNumber(1)), None, None]) {
-        restore_node(&cluster, node, &archive, block).unwrap();
+    let requests = [Some(BlockNumber(1)), None, None].map(|block| {
+        let mut request = create_restore_request(&archive, block, false, SupplyPlan::default());
+        request.archive.rehearsed_lineage = Some(request.origin.lineage);
+        request
+    });
+    for (node, request) in std::iter::zip(NODES, requests.clone()) {
+        execute_restore_request(&cluster, node, request).unwrap();
     }
     drop(processes);
     let _processes = NODES.map(start_node);
     wait_until("all nodes run", || cluster.get_node_statuses().len() == NODES.len());
-    cluster.run_text("bootstrap --timeout 2s", 1);
+    assert!(cluster.run_text("bootstrap", 1).contains("a restore is incomplete"));
+    for (node, request) in std::iter::zip(NODES, requests) {
+        let request = RestoreRequest { permits_founding: true, ..request };
+        execute_restore_request(&cluster, node, request).unwrap();
+    }
     wait_until("the plans differ", || cluster.get_health().to_string().contains("the same backup"));
 
     let bootstrap = format!("bootstrap --restore-from {archive} --rehearsal");

@@ -2,13 +2,16 @@
 
 use std::fs;
 
-use mergeledger_backup::SupplyPlan;
+use mergeledger_archive::Archive;
+use mergeledger_backup::{HeadWatch, SupplyPlan};
+use mergeledger_protocol::{archive::Seal, backup::RestoreRequest};
 use mergeledger_types::{AssetId, NodeId};
 
 use crate::backup::{
     SMALL_CLUSTER, create_backup, create_restore_request, execute_restore_request,
     find_lineage_option, find_loss_option, get_archive_path, read_files, restore_cluster,
 };
+use crate::fencing::read_cluster_id;
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
 
 const OPTIONS: &str = "--nodes 1 --shards 2 --block-interval 20ms --local-history-mib 1024";
@@ -31,8 +34,16 @@ fn create_ledger_with_wrong_supply(origin: &TestCluster) -> (TestCluster, Backgr
     wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
     let supply = SupplyPlan { uses_history: false, corrections: [(AssetId(1), 7)].into() };
     let request = create_restore_request(&archive, None, true, supply);
+    execute_restore_request(&cluster, NodeId(1), request.clone()).unwrap();
+    let (block, cluster_id) = (request.origin.restored_block, read_cluster_id(&cluster));
+    let watch = HeadWatch::start(Archive::open(&archive.parse().unwrap()).unwrap()).unwrap();
+    watch.write_seals(request.origin.lineage, Seal::Restored { block, cluster_id }).unwrap();
+    let request = RestoreRequest { permits_founding: true, ..request };
     execute_restore_request(&cluster, NodeId(1), request).unwrap();
-    cluster.run_json("bootstrap");
+    wait_until("the ledger is founded", || {
+        cluster.get_node_statuses().iter().any(|status| status.sequencer.lineage.is_some())
+    });
+    assert!(cluster.run_text("bootstrap", 1).contains("which is now recorded"));
     cluster.run_json("pay --from 1 --to 2 --amount 5 --asset 1");
     assert!(cluster.run_text("audit", 1).contains("2007 was minted"));
     (cluster, process)

@@ -1,5 +1,8 @@
 //! One copy of a cluster owns a lineage: restores, seals, rehearsals and old disks.
 
+mod known_bugs;
+mod restores;
+
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -357,7 +360,7 @@ fn restore_fails_while_the_ledger_or_its_successor_runs() {
     assert_ledger_has_ended(&successor, RESTORED_REASON);
 }
 
-fn read_cluster_id(cluster: &TestCluster) -> ClusterId {
+pub fn read_cluster_id(cluster: &TestCluster) -> ClusterId {
     let file = NodeFile::load(&cluster.get_directory().join("node-1.toml")).unwrap();
     file.genesis.cluster_id
 }

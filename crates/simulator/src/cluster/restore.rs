@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mergeledger_executor::{Replay, ReplayError};
-use mergeledger_node::{RestoreJob, read_ledger_checkpoint, write_ledger_checkpoint};
+use mergeledger_node::{RestoreJob, Restorer, read_ledger_checkpoint, write_ledger_checkpoint};
 use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreProgress, RestoreRequest};
 use mergeledger_protocol::client::{Request, Response};
 use mergeledger_storage::{Checkpoint, HistoryOptions, StorageError, Store};
@@ -85,10 +85,18 @@ impl Cluster {
         };
         let legacy_end_block = Some(self.get_config().find_legacy_end_block());
         let origin_details = Some(OriginDetails { legacy_end_block, ..OriginDetails::default() });
-        let (archive, plan) = Default::default();
+        let (archive, plan, permits_founding) = Default::default();
         let assets = self.config.assets.clone();
         let audit_log = self.config.audit_log.clone();
-        let request = RestoreRequest { origin, origin_details, assets, audit_log, archive, plan };
+        let request = RestoreRequest {
+            origin,
+            origin_details,
+            assets,
+            audit_log,
+            archive,
+            plan,
+            permits_founding,
+        };
         tracing::info!(?origin, ?parameters, "restoring");
 
         let mut cluster = Self::new(parameters, random.draw_u64());
@@ -123,7 +131,7 @@ impl Cluster {
         if backup.checkpoints.iter().any(|checkpoint| checkpoint.block.0 > 0) {
             self.record_probe(Probe::RestoredCheckpoint);
         }
-        let restorer = Arc::new(move |job: &RestoreJob| {
+        let restore_shards = Arc::new(move |job: &RestoreJob| {
             let (checkpoints, supply_differences) =
                 backup.replay_outcomes(job).expect("the backup is consistent");
             for (&shard, checkpoint) in job.shards.iter().zip(checkpoints) {
@@ -131,9 +139,17 @@ impl Cluster {
             }
             Ok(supply_differences)
         });
+        let restorer = Restorer { restore_shards, verify_seals: Arc::new(|_, _| Ok(())) };
         for node in self.machines.values_mut().filter_map(|machine| machine.get_node_mut()) {
             node.set_restorer(restorer.clone());
         }
+        self.execute_restore_request(request.clone());
+        self.execute_restore_request(RestoreRequest { permits_founding: true, ..request });
+        self.wait_until_healthy();
+        self.record_probe(Probe::RestoredLedger);
+    }
+
+    fn execute_restore_request(&mut self, request: RestoreRequest) {
         let request = Request::Restore(request.into());
         let requests = Vec::from_iter(self.machines.keys().map(|&node| (node, request.clone())));
         let is_complete =
@@ -146,10 +162,6 @@ impl Cluster {
             assert!(self.get_time() < RESTORE_TIMEOUT, "the restore timed out: {responses:?}");
             self.run_for(Duration::from_millis(20));
         }
-        let nodes = self.machines.values_mut().filter_map(|machine| machine.get_node_mut());
-        nodes.for_each(|node| node.permit_founding());
-        self.wait_until_healthy();
-        self.record_probe(Probe::RestoredLedger);
     }
 }
 
