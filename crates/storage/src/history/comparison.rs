@@ -226,7 +226,8 @@ fn find_difference<'a>(
     loop {
         let pair = [left.next(), right.next()];
         let block = pair.iter().flatten().map(|block| block.header.block).min()?;
-        if pair[0].and_then(decode) != pair[1].and_then(decode) {
+        let [left, right] = pair.map(|block| block.and_then(decode));
+        if !DecidedBlock::are_equivalent(left.as_ref(), right.as_ref()) {
             return Some(block);
         }
     }

@@ -4,7 +4,7 @@
 use std::io;
 
 use mergeledger_protocol::archive::ArchivePosition;
-use mergeledger_types::{BlockNumber, Lineage};
+use mergeledger_types::{BlockNumber, DecidedBlock, Lineage};
 
 use super::id_digest::write_id_digest;
 use super::name::HistoryObjectId;
@@ -156,5 +156,5 @@ fn is_equivalent_block(archived: &EncodedBlock, own: &EncodedBlock) -> bool {
     match_count == dense_ids.len()
         && dense_ids.len() + header.outlier_count as usize == decided.operations.len()
         && header.pages.len() == own.header.pages.len()
-        && own.decode_operations() == Ok(decided)
+        && DecidedBlock::are_equivalent(own.decode_operations().ok().as_ref(), Some(&decided))
 }
