@@ -171,13 +171,13 @@ impl Driver {
                 }
                 ClientOutput::Disconnect { node } => _ = state.links.remove(&node),
                 ClientOutput::Send { node, frame } => _ = state.links[&node].frames.send(frame),
-                ClientOutput::Results { call, results, unknown_cause, is_last } => {
+                ClientOutput::Results { call, results, unknown_cause, legacy_ids, is_last } => {
                     if let Some((Waiter::Results { sender, pending_count }, Some(permit))) =
                         state.waiters.get_mut(&call)
                     {
                         *pending_count -= results.len();
                         drop(permit.split(permit.num_permits().saturating_sub(*pending_count)));
-                        sender.send_results(results, unknown_cause);
+                        sender.send_results(results, unknown_cause, legacy_ids);
                     }
                     if is_last {
                         state.waiters.remove(&call);

@@ -6,10 +6,13 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
+use mergeledger_types::PaymentId;
+
 use crate::{ClientError, SubmitResult};
 
-/// Results by index, and the cause of the last `Unknown` among them.
-pub type ResultChunk = (Vec<(u32, SubmitResult)>, Option<Box<ClientError>>);
+/// Results by index, the cause of the last `Unknown` among them, and the IDs of the old settlements
+/// that some repeat.
+pub type ResultChunk = (Vec<(u32, SubmitResult)>, Option<Box<ClientError>>, Vec<(u32, PaymentId)>);
 
 #[derive(Default)]
 struct State {
@@ -33,10 +36,16 @@ fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
 
 impl ResultSender {
     /// Joins the chunk that has not been received yet, if any.
-    pub fn send_results(&self, results: Vec<(u32, SubmitResult)>, cause: Option<ClientError>) {
+    pub fn send_results(
+        &self,
+        results: Vec<(u32, SubmitResult)>,
+        cause: Option<ClientError>,
+        ids: Vec<(u32, PaymentId)>,
+    ) {
         self.update_state(|state| match &mut state.chunk {
-            None => state.chunk = Some((results, cause.map(Box::new))),
-            Some((earlier_results, earlier_cause)) => {
+            None => state.chunk = Some((results, cause.map(Box::new), ids)),
+            Some((earlier_results, earlier_cause, earlier_ids)) => {
+                earlier_ids.extend(ids);
                 earlier_results.extend(results);
                 *earlier_cause = cause.map(Box::new).or(earlier_cause.take());
             }

@@ -50,7 +50,7 @@ pub use backup::{
 };
 pub use context::ExecutionFault;
 pub use error::NodeError;
-pub use ingest::{LegacyRead, LegacyStates};
+pub use ingest::LegacyRead;
 pub use job::{Job, JobResult, Task, TaskResult};
 pub use lane::{Lane, MAX_ARCHIVE_READ_JOB_COUNT};
 pub use limits::{ArchiveLimits, NodeLimits};

@@ -223,15 +223,15 @@ impl Node {
         }
     }
 
-    /// The caller of the batch gets an error in `states` as its response.
+    /// The caller gets an error in `answer` as its response.
     pub fn handle_legacy_read(
         &mut self,
         read: crate::LegacyRead,
-        states: Result<crate::LegacyStates, Rejection>,
+        answer: Result<mergeledger_types::LegacyAnswer, Rejection>,
     ) {
         self.input_kind = InputKind::Other;
         let (requests, mut roles, context) = self.split_request_roles();
-        requests.handle_legacy_read(read, states, &mut roles, context);
+        requests.handle_legacy_read(read, answer, &mut roles, context);
     }
 
     pub fn handle_job_result(&mut self, now: MonotonicTime, result: JobResult) {

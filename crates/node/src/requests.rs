@@ -12,16 +12,14 @@ use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_sequencer::{CommandRequest, Sequencer};
-use mergeledger_types::{ActorId, Principal, ShardId};
+use mergeledger_types::{ActorId, LegacyAnswer, Principal, ShardId};
 
 use crate::archive::Archiver;
 use crate::authorization::{Authorizer, check_request, redact_config};
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
-use crate::ingest::{
-    BatchPart, Credits, LegacyRead, LegacyStates, LoadMeter, Submission, Submitter,
-};
+use crate::ingest::{BatchPart, Credits, LegacyRead, LoadMeter, Submission, Submitter};
 use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
@@ -348,22 +346,18 @@ impl RequestHandler {
     pub fn handle_legacy_read(
         &mut self,
         read: LegacyRead,
-        states: Result<LegacyStates, Rejection>,
+        answer: Result<LegacyAnswer, Rejection>,
         roles: &mut Roles<'_>,
         context: &mut Context,
     ) {
-        let address = read.part.address;
-        let resume_batch = || {
-            authenticate_principal(&read.principal, roles.sequencer, context)?;
-            let replica = find_active_replica(roles.replicas, read.shard)?;
-            if !replica.can_accept_batches(context) {
-                return Err(Rejection::Unavailable);
+        let Some(part) = read.apply_answer(answer, context) else { return };
+        let shard = context.feed.config.get_shard_count().get_payment_shard(part.ids[0]);
+        match find_active_replica(roles.replicas, shard) {
+            Ok(replica) if replica.can_accept_batches(context) => self.queue_batch(replica, part),
+            result => {
+                let rejection = result.err().unwrap_or(Rejection::Unavailable);
+                context.outgoing.send_rejection(part.address, rejection)
             }
-            self.queue_batch(replica, read.apply_states(states)?);
-            Ok(())
-        };
-        if let Err(rejection) = resume_batch() {
-            context.outgoing.send_rejection(address, rejection);
         }
     }
 

@@ -136,7 +136,7 @@ impl Driver {
                 self.running_job_count -= usize::from(result.is_last);
                 self.node.handle_job_result(now, result);
             }
-            Input::LegacyRead(read, states) => self.node.handle_legacy_read(*read, states),
+            Input::LegacyRead(read, answer) => self.node.handle_legacy_read(*read, answer),
             Input::StatusRequest(reply) => {
                 reply.send(self.collect_status()).ok();
             }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use mergeledger_node::{BackupSource, ConnectionId, JobResult, LegacyRead, LegacyStates};
+use mergeledger_node::{BackupSource, ConnectionId, JobResult, LegacyRead};
 use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::client::{Rejection, RequestFrame};
 use mergeledger_protocol::peer::PeerFrame;
@@ -34,7 +34,7 @@ pub(crate) enum Input {
     RequestFrame(ConnectionId, RequestFrame, OwnedSemaphorePermit),
     ClientDisconnected(ConnectionId),
     JobResult(JobResult),
-    LegacyRead(Box<LegacyRead>, Result<LegacyStates, Rejection>),
+    LegacyRead(Box<LegacyRead>, Result<mergeledger_types::LegacyAnswer, Rejection>),
     StatusRequest(oneshot::Sender<ServerStatus>),
     BackupSourceRequest(oneshot::Sender<Option<BackupSource>>),
     BackupStatus(Box<BackupStatus>),

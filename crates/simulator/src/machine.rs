@@ -17,7 +17,9 @@ use mergeledger_protocol::decode;
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::{MemoryDisk, StorageError};
-use mergeledger_types::{MonotonicTime, NodeId, Principal, Role};
+use mergeledger_types::{
+    LegacyAnswer, LegacyCheck, LegacyQuery, MonotonicTime, NodeId, Principal, Role,
+};
 
 use crate::{Miscomputation, Probe};
 
@@ -471,10 +473,14 @@ fn deliver_input(node: &mut Node, now: MonotonicTime, input: Input) {
             node.handle_request_frame(now, connection, &principal, frame);
         }
         Input::JobResult(result) => node.handle_job_result(now, result),
-        // No simulated ledger has a settlement of an earlier release, and its callers state that.
+        // No simulated ledger has a settlement of an earlier release.
         Input::LegacyRead(read) => {
-            let states = read.stated_states.clone();
-            node.handle_legacy_read(*read, Ok(states));
+            let LegacyQuery::CheckSettlements(settlements) = read.create_query() else {
+                unreachable!("no simulated client lists settlements");
+            };
+            let states = settlements.into_iter().filter_map(|it| it.parent_state);
+            let checks = states.map(LegacyCheck::New).collect();
+            node.handle_legacy_read(*read, Ok(LegacyAnswer::Checks(checks)));
         }
     }
 }

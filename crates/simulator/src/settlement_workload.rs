@@ -2,8 +2,8 @@
 
 use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_types::{
-    Body, Expiry, Hold, Leg, LegPortion, LegacyState, MAX_HOLD_SECONDS, Operation, Outcome,
-    PaymentId, Settlement, SettlementAction,
+    Body, Expiry, Hold, Leg, LegPortion, MAX_HOLD_SECONDS, Operation, Outcome, PaymentId,
+    Settlement, SettlementAction,
 };
 
 use crate::random::Random;
@@ -34,7 +34,7 @@ pub(crate) struct SettlementWorkload {
     settlement_probability: f64,
     weights: [(RequestKind, u64); 4],
     max_hold_seconds: u64,
-    /// Some transfers precede the rules of settlements, so requests for transfers carry a legacy state.
+    /// Some transfers precede the rules of settlements, so a settlement names only a parent that has an outcome.
     has_legacy_transfers: bool,
     /// The commits that clients have seen: holds, then transfers, then settlements.
     candidates: [Vec<Candidate>; 3],
@@ -132,15 +132,7 @@ impl SettlementWorkload {
         let random = &mut self.random;
         let max_key = if random.draw_bool(0.15) { SHARED_KEY_COUNT - 1 } else { u64::MAX };
         let key = PaymentId(random.draw_integer(0..=max_key).into());
-        let legacy = match &parent.operation.body {
-            Body::Transfer { legs, .. } if self.has_legacy_transfers => {
-                let legs = legs.iter().map(|leg| (leg.from, leg.amount)).collect();
-                Some(LegacyState { legs }.into())
-            }
-            _ => None,
-        };
         let settlement = Settlement {
-            legacy,
             code: random.draw_bool(0.2).then_some(9),
             reference: random.draw_bool(0.2).then(|| random.draw_u128()),
             memo: if random.draw_bool(0.1) { "memo".into() } else { Default::default() },

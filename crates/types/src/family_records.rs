@@ -73,7 +73,8 @@ impl<'a> FamilyRecords<'a> {
     /// records must include its own and its family's from after the settlement's `parent_state`.
     pub fn find_parent_state(&self, settlement: &Settlement) -> Result<ParentState, RefusalReason> {
         let parent = settlement.parent;
-        let states = [settlement.parent_state.clone(), self.find_settled_state(parent)];
+        // The last of equal counts is chosen. The writer may have corrected a payer that 0.5.0 recorded.
+        let states = [self.find_settled_state(parent), settlement.parent_state.clone()];
         if let Some(state) = states.into_iter().flatten().max_by_key(|it| it.settlement_count) {
             return Ok(state);
         }

@@ -10,6 +10,7 @@ mod family_records;
 mod hold;
 mod host;
 mod ids;
+mod legacy;
 mod limits_encoding;
 mod lineage;
 mod namespace;
@@ -41,6 +42,7 @@ pub use host::is_loopback_host;
 pub use ids::{
     AccountId, ActorId, AssetId, BlockNumber, ClusterId, NodeId, PaymentId, ShardCount, ShardId,
 };
+pub use legacy::{LegacyAnswer, LegacyCheck, LegacyQuery};
 pub use lineage::Lineage;
 pub use namespace::Namespace;
 pub use operation::{

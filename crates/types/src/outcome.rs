@@ -99,7 +99,7 @@ pub enum RefusalReason {
     InvalidLeg,
     /// The capture's payee is absent, is the debited account, or is not the one that the hold binds.
     InvalidPayee,
-    /// The parent is from before release 0.5.0. The client repeats the settlement with `legacy`.
+    /// Only nodes of release 0.5.0 sent it.
     LegacyStateRequired,
     /// The settlement's actual legs are outside its actor's scope.
     AccountNotPermitted,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
-    AccountId, AssetId, Body, Hold, Leg, LegPortion, LegacyState, Legs, RefusalReason, Settlement,
+    AccountId, AssetId, Body, Hold, Leg, LegPortion, Legs, RefusalReason, Settlement,
     SettlementAction, StoredOperation,
 };
 
@@ -61,7 +61,7 @@ pub enum HoldStatus {
 }
 
 impl ParentLeg {
-    fn new(leg: Leg, payer: AccountId) -> Self {
+    pub fn new(leg: Leg, payer: AccountId) -> Self {
         let is_refund = leg.to == payer;
         let remainder = if is_refund { 0 } else { leg.amount };
         Self { source: leg.to, payer, asset: leg.asset, remainder, is_refund }
@@ -147,17 +147,12 @@ impl ParentState {
         Ok(Some(Self { legs, hold: None, code, reference, settlement_count: 0 }))
     }
 
-    /// Applies `legacy` to the state of a transfer without other settlements. No remainder grows.
-    pub fn apply_legacy_state(&mut self, legacy: &LegacyState) -> Result<(), RefusalReason> {
-        if legacy.legs.len() != self.legs.len() {
-            return Err(RefusalReason::LegacyStateRequired);
+    /// Takes the payers of `legacy`, which is the state of the same transfer after only its settlements
+    /// of releases 0.3.0 and 0.4.0. No remainder grows.
+    pub fn apply_legacy_state(&mut self, legacy: &Self) {
+        for (leg, legacy_leg) in self.legs.iter_mut().zip(&legacy.legs) {
+            *leg = ParentLeg { remainder: leg.remainder.min(legacy_leg.remainder), ..*legacy_leg };
         }
-        for (leg, &(payer, remainder)) in self.legs.iter_mut().zip(&legacy.legs) {
-            let is_refund = leg.source == payer;
-            let remainder = if is_refund { 0 } else { remainder.min(leg.remainder) };
-            *leg = ParentLeg { payer, remainder, is_refund, ..*leg };
-        }
-        Ok(())
     }
 
     /// Returns the actual legs of a valid `settlement` in a block with the time `now_micros`. Every

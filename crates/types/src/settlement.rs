@@ -26,8 +26,7 @@ pub struct Settlement {
     /// Not part of the request, and `None` in a caller's. In an entry, it is the state that the
     /// writer found in history. In the record of a commit, it is the state just before that commit.
     pub parent_state: Option<ParentState>,
-    /// Not part of the request. After `LegacyStateRequired`, a client that has checked the old keys
-    /// sets any value. The node replaces it with the state that it reads itself.
+    /// Unused, and `None` in a caller's. Entries of release 0.5.0 can have it.
     pub legacy: Option<Box<LegacyState>>,
 }
 
@@ -60,7 +59,7 @@ pub struct LegPortion {
     pub amount: Option<u64>,
 }
 
-/// What the settlements of releases 0.3.0 and 0.4.0, which are in other shards, left of a transfer.
+/// How release 0.5.0 encoded what the settlements of 0.3.0 and 0.4.0 left of a transfer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LegacyState {
     /// The payer and the remainder of each leg.
@@ -136,12 +135,10 @@ impl Settlement {
     }
 
     pub(crate) fn validate(&self) -> Result<(), InvalidOperation> {
-        let legacy_leg_count = self.legacy.as_ref().map_or(0, |legacy| legacy.legs.len());
         match &self.action {
-            _ if legacy_leg_count > MAX_LEG_COUNT => {
-                Err(InvalidOperation::LegCount(legacy_leg_count))
+            _ if self.parent_state.is_some() || self.legacy.is_some() => {
+                Err(InvalidOperation::Internal)
             }
-            _ if self.parent_state.is_some() => Err(InvalidOperation::Internal),
             SettlementAction::Expire => Err(InvalidOperation::Internal),
             SettlementAction::Void => Ok(()),
             SettlementAction::Capture { extra_legs, .. }

@@ -202,9 +202,8 @@ fn newest_state_is_found_in_any_order_of_records() {
 fn legacy_state_never_raises_a_remainder() {
     let record = create_transfer_record(&[create_leg(7, 8, 50), create_leg(7, 9, 5)]);
     let mut state = get_initial_state(&record);
-    let legs = vec![(AccountId(6), 20), (AccountId(7), 6)];
-    assert!(state.apply_legacy_state(&LegacyState { legs: legs[..1].into() }).is_err());
-    state.apply_legacy_state(&LegacyState { legs }).unwrap();
+    let legacy_record = create_transfer_record(&[create_leg(6, 8, 20), create_leg(7, 9, 6)]);
+    state.apply_legacy_state(&get_initial_state(&legacy_record));
     let legs = commit_settlement(&mut state, SettlementAction::create_refund(None));
     assert_eq!(legs, Ok(vec![create_leg(8, 6, 20), create_leg(9, 7, 5)]));
 }
@@ -241,13 +240,13 @@ fn caller_can_neither_take_a_settlements_id_nor_set_the_ledgers_fields() {
     let valid = void.clone().into_operation();
     assert_ne!(valid.id, PARENT.derive_expiry_id());
     let with_state = Settlement { parent_state: Some(create_hold_state(None)), ..void.clone() };
-    let legacy = Some(Box::new(LegacyState { legs: vec![(AccountId(7), 1); 17] }));
+    let legacy = Some(Box::new(LegacyState { legs: vec![(AccountId(7), 1)] }));
     let with_legacy = Settlement { legacy, ..void.clone() };
     let long_hold = Hold::new(AccountId(7), 1, ASSET, Expiry::AfterSeconds(MAX_HOLD_SECONDS + 1));
     let cases = [
         (Operation { body: Body::Cancel, ..valid.clone() }, InvalidOperation::ReservedId),
         (Operation { id: PARENT, ..valid.clone() }, InvalidOperation::SettlementId),
-        (with_legacy.into_operation(), InvalidOperation::LegCount(17)),
+        (with_legacy.into_operation(), InvalidOperation::Internal),
         (with_state.into_operation(), InvalidOperation::Internal),
         (with_action(SettlementAction::Expire), InvalidOperation::Internal),
         (with_action(SettlementAction::create_refund(Some(0))), InvalidOperation::Amount(0)),

@@ -29,6 +29,7 @@ mod indexer;
 mod inherited_history;
 mod interruptions;
 mod ledger_content;
+mod legacy_settlements;
 mod lineage;
 mod lookups;
 mod malformed_files;

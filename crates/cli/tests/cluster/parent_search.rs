@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use mergeledger_client::SubmitResult;
 use mergeledger_types::RefusalReason::{ExceedsPayment, HoldExpired, IdConflict};
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, Expiry, Hold, Leg, LegacyState, NodeId, Operation,
-    Outcome, PaymentId, RefusalReason, Settlement, SettlementAction,
+    AccountId, AssetId, BlockNumber, Body, Expiry, Hold, InvalidOperation, Leg, LegacyState,
+    NodeId, Operation, Outcome, PaymentId, RefusalReason, Settlement, SettlementAction,
 };
 
 use crate::archive::delete_local_history;
@@ -184,17 +185,19 @@ fn legacy_state_of_a_caller_changes_neither_the_remainder_nor_the_payer() {
     let (cluster, _) = restore_cluster(&get_archive_path(&fixture), arguments);
     let payment = cluster.run_json("payment get order");
     let parent = payment["uuid"].as_str().unwrap().parse().unwrap();
-    let submit_refund = |key, amount, stated_payer| {
-        let action = SettlementAction::create_refund(Some(amount));
-        let legacy = Some(Box::new(LegacyState { legs: vec![(stated_payer, 30)] }));
-        let refund = Settlement { legacy, ..Settlement::new(parent, PaymentId(key), action) };
-        count_reasons(&cluster, &[refund.into_operation()])
-    };
+    let legacy = Some(Box::new(LegacyState { legs: vec![(AccountId(3), 30)] }));
+    let refund = Settlement::new(parent, PaymentId(1), SettlementAction::create_refund(None));
+    let batch = [Settlement { legacy, ..refund.clone() }.into_operation()].into_iter().collect();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let results =
+        runtime.block_on(async { cluster.connect_client().await.submit_batch(batch).await });
+    assert_eq!(results.get_result(0), SubmitResult::Invalid(InvalidOperation::Internal));
+
     cluster.import_accounts([(PAYEE.0 + 1, 100)]);
     cluster.run_json(&format!("pay --id top-up --from 3 --to {PAYEE} --amount 100"));
-
-    assert_eq!(submit_refund(1, 30, PAYER), [(Some(ExceedsPayment), 1)].into());
-    assert_eq!(submit_refund(2, 20, AccountId(3)), [(None, 1)].into());
+    let excess = create_refunds(parent, 2..3, 30);
+    assert_eq!(count_reasons(&cluster, &excess), [(Some(ExceedsPayment), 1)].into());
+    assert_eq!(count_reasons(&cluster, &[refund.into_operation()]), [(None, 1)].into());
     assert_eq!(cluster.run_json("account get 2")["balance"], "100");
     assert_eq!(cluster.run_json("account get 3")["balance"], "0");
 }

@@ -19,7 +19,7 @@ use crate::interruptions::append_to_feed;
 use crate::ledger_content::LedgerContent;
 
 /// A fixture fixes its nodes' ports, so concurrent test runs take turns by binding `lock_port`.
-fn lock_fixture_ports(lock_port: u16) -> TcpListener {
+pub fn lock_fixture_ports(lock_port: u16) -> TcpListener {
     let mut listener = None;
     wait_until("the fixture's ports are free", || {
         listener = TcpListener::bind(("127.0.0.1", lock_port)).ok();
@@ -29,7 +29,7 @@ fn lock_fixture_ports(lock_port: u16) -> TcpListener {
 }
 
 /// Generates the credentials of the nodes, and a profile for `admin` and for each of `clients`.
-fn start_nodes(cluster: &TestCluster, clients: &[(String, Role)]) -> Vec<BackgroundProcess> {
+pub fn start_nodes(cluster: &TestCluster, clients: &[(String, Role)]) -> Vec<BackgroundProcess> {
     let read_node_file = |name: &str| -> toml::Table {
         let text = cluster.read_file(name).replace("ARCHIVE", &get_archive_path(cluster));
         toml::from_str(&text).unwrap()

@@ -7,7 +7,6 @@ use mergeledger_protocol::client::MAX_SETTLEMENT_READ_ID_COUNT;
 use mergeledger_types::{BlockNumber, ParentState, PaymentId, PaymentSettlements};
 
 use crate::core::Reply;
-use crate::legacy_settlements::add_legacy_settlements;
 use crate::{Client, ClientError, Consistency};
 
 impl Client {
@@ -92,9 +91,7 @@ impl Client {
             let Reply::Settlements(mut payments) = call.await? else {
                 return Err(ClientError::UnexpectedResponse);
             };
-            for payment in payments.iter_mut().flatten().filter(|it| it.needs_legacy_state) {
-                add_legacy_settlements(self, payment, block).await?;
-            }
+            self.add_legacy_settlements(payments.iter_mut().flatten(), block).await?;
             values.extend(
                 payments.into_iter().map(|it| self.scope.filter_settlements(it?).map(convert)),
             );

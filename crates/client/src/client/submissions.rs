@@ -2,14 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::{FutureExt, future::BoxFuture};
-use mergeledger_types::{ActorId, BlockNumber, Operation, OperationTable, PaymentId, Settlement};
+use mergeledger_types::{ActorId, Operation, OperationTable, PaymentId};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::JoinSet;
 
 use super::access::map_operations;
 use crate::driver::Waiter;
-use crate::legacy_settlements::{LegacyResult, find_legacy_request, settle_legacy_payment};
 use crate::result_channel::{ResultReceiver, create_result_channel};
 use crate::{BatchResult, Client, ClientError, SubmitResult};
 
@@ -17,41 +14,7 @@ use crate::{BatchResult, Client, ClientError, SubmitResult};
 pub struct ResultStream {
     receiver: ResultReceiver,
     unknown_cause: Option<ClientError>,
-    /// `None` unless the submission has a settlement.
-    settlements: Option<Box<PendingSettlements>>,
     legacy_ids: BTreeMap<u32, PaymentId>,
-}
-
-/// What the settlements of payments from before release 0.5.0 need for their second submission.
-struct PendingSettlements {
-    client: Client,
-    operations: OperationTable,
-
-    tasks: JoinSet<(u32, LegacyResult)>,
-}
-
-impl PendingSettlements {
-    /// Returns false unless `result` starts a task, which then has the result of operation `index`.
-    fn start_task(&mut self, index: u32, result: &SubmitResult) -> bool {
-        let body = self.operations.get_body(&self.operations.get_rows()[index as usize]);
-
-        let Some(block) = find_legacy_request(result) else { return false };
-        let Some(settlement) = body.get_settlement().filter(|it| it.legacy.is_none()) else {
-            return false;
-        };
-        let task = create_legacy_task(self.client.clone(), settlement.clone(), block);
-        self.tasks.spawn(task.map(move |result| (index, result)));
-        true
-    }
-}
-
-/// Boxed, because the task itself awaits a `ResultStream`.
-fn create_legacy_task(
-    client: Client,
-    settlement: Settlement,
-    block: BlockNumber,
-) -> BoxFuture<'static, LegacyResult> {
-    settle_legacy_payment(client, settlement, block).boxed()
 }
 
 impl ResultStream {
@@ -68,24 +31,10 @@ impl ResultStream {
     /// Returns some results, each with its operation's index, or `None` once every operation has
     /// had exactly one. Cancel safe.
     pub async fn next_results(&mut self) -> Option<Vec<(u32, SubmitResult)>> {
-        while let Some((mut results, unknown_cause)) = self.receiver.receive_chunk().await {
-            self.unknown_cause = unknown_cause.map(|cause| *cause).or(self.unknown_cause.take());
-            let Some(settlements) = &mut self.settlements else { return Some(results) };
-            results.retain(|(index, result)| !settlements.start_task(*index, result));
-            if !results.is_empty() {
-                return Some(results);
-            }
-        }
-        let (index, LegacyResult { result, unknown_cause, stored_id }) =
-            match self.settlements.as_mut()?.tasks.join_next().await? {
-                Ok(result) => result,
-                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                // The runtime is shutting down, and drops this task too.
-                Err(_) => std::future::pending().await,
-            };
-        self.unknown_cause = unknown_cause.or(self.unknown_cause.take());
-        self.legacy_ids.extend(stored_id.map(|id| (index, id)));
-        Some(vec![(index, result)])
+        let (results, unknown_cause, legacy_ids) = self.receiver.receive_chunk().await?;
+        self.unknown_cause = unknown_cause.map(|cause| *cause).or(self.unknown_cause.take());
+        self.legacy_ids.extend(legacy_ids);
+        Some(results)
     }
 
     /// Like [`BatchResult::find_legacy_id`], for the results so far.
@@ -160,13 +109,10 @@ impl Client {
         if self.scope.namespace.is_global() {
             return self.start_ledger_submission(operations, permit);
         }
-        let mut stream = self
-            .start_ledger_submission(map_operations(&self.scope.namespace, &operations), permit);
-        if let Some(pending) = &stream.settlements {
-            let ids = (0..).zip(pending.operations.get_rows().iter().map(|row| row.id));
-            stream.legacy_ids.extend(ids.filter(|(_, id)| id.is_settlement()));
-        }
-        stream
+        let operations = map_operations(&self.scope.namespace, &operations);
+        let ids = (0..).zip(operations.get_rows().iter().map(|row| row.id));
+        let legacy_ids = ids.filter(|(_, id)| id.is_settlement()).collect();
+        ResultStream { legacy_ids, ..self.start_ledger_submission(operations, permit) }
     }
 
     fn start_ledger_submission(
@@ -198,14 +144,10 @@ impl Client {
             Err(error) => {
                 let results =
                     (0..operations.len() as u32).map(|index| (index, SubmitResult::Unknown));
-                sender.send_results(results.collect(), (!operations.is_empty()).then_some(error));
+                let cause = (!operations.is_empty()).then_some(error);
+                sender.send_results(results.collect(), cause, Vec::new());
             }
         }
-        let has_settlement = operations.may_have_other_bodies()
-            && operations.get_rows().iter().any(|row| row.id.is_settlement());
-        let settlements = has_settlement.then(|| {
-            Box::new(PendingSettlements { client: self.clone(), operations, tasks: JoinSet::new() })
-        });
-        ResultStream { receiver, unknown_cause: None, settlements, legacy_ids: BTreeMap::new() }
+        ResultStream { receiver, unknown_cause: None, legacy_ids: BTreeMap::new() }
     }
 }

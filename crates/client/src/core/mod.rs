@@ -88,6 +88,9 @@ pub enum ClientOutput {
         results: Vec<(u32, SubmitResult)>,
         /// Of the last `Unknown` in `results`.
         unknown_cause: Option<ClientError>,
+        /// The IDs of the settlements of releases 0.3.0 and 0.4.0 that operations repeat. Each comes no
+        /// later than its operation's result.
+        legacy_ids: Vec<(u32, PaymentId)>,
         is_last: bool,
     },
     /// Ends any other call.

@@ -9,7 +9,7 @@ use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, enc
 use mergeledger_protocol::client::{ArchiveReadState, OperationResult, Request};
 use mergeledger_protocol::flow::compute_batch_cost;
 use mergeledger_types::{
-    Actions, BlockNumber, Denial, MonotonicTime, OperationRow, OperationTable, Outcome,
+    Actions, BlockNumber, Denial, MonotonicTime, OperationRow, OperationTable, Outcome, PaymentId,
     RefusalReason, Role, Scope, ShardCount, ShardId,
 };
 
@@ -38,6 +38,7 @@ struct Call {
     results: Vec<(u32, SubmitResult)>,
     /// Of the last `Unknown` in `results`.
     unknown_cause: Option<ClientError>,
+    legacy_ids: Vec<(u32, PaymentId)>,
 }
 
 /// The next batch of one shard and caller.
@@ -84,6 +85,7 @@ impl Submissions {
             pending_count,
             results: vec![],
             unknown_cause: None,
+            legacy_ids: Vec::new(),
         };
         let slot = self.calls.insert_call(deadline, call);
         if operations.is_empty() {
@@ -189,6 +191,16 @@ impl Submissions {
             missing_parents.insert(origin, outcome);
         } else {
             self.record_results(&[origin], || SubmitResult::Decided { outcome, is_replay });
+        }
+    }
+
+    /// `ids` must be within the batch.
+    pub fn record_legacy_ids(&mut self, origins: &[Origin], ids: &[(u32, PaymentId)]) {
+        for &(index, id) in ids {
+            let origin = origins[index as usize];
+            if let Some(call) = self.calls.get_call(origin.slot) {
+                call.legacy_ids.push((origin.index, id));
+            }
         }
     }
 
@@ -300,8 +312,15 @@ impl Submissions {
         for slot in self.ready_slots.drain(..) {
             let call = self.calls.get_call(slot).expect("a call is ready at most once");
             let (results, is_last) = (mem::take(&mut call.results), call.pending_count == 0);
-            let unknown_cause = call.unknown_cause.take();
-            outputs.push(ClientOutput::Results { call: call.id, results, unknown_cause, is_last });
+            let (unknown_cause, legacy_ids) =
+                (call.unknown_cause.take(), mem::take(&mut call.legacy_ids));
+            outputs.push(ClientOutput::Results {
+                call: call.id,
+                results,
+                unknown_cause,
+                legacy_ids,
+                is_last,
+            });
             if is_last {
                 self.calls.remove_call(slot);
             }
@@ -314,6 +333,7 @@ impl Submissions {
                 call: call.id,
                 results,
                 unknown_cause,
+                legacy_ids: Vec::new(),
                 is_last: true,
             });
         }

@@ -262,6 +262,10 @@ impl Task {
                 Request::Submit { .. } | Request::Query { .. },
                 Response::ArchiveRead { indices, .. },
             ) => indices.iter().all(|&index| self.has_operation(index)),
+            (
+                Request::Submit { .. },
+                Response::Answer { answer: Answer::Payments(records), .. },
+            ) => records.len() <= self.get_item_count(),
             (Request::Query { .. }, Response::Redirect(_))
             | (Request::GetCurrentBlock, Response::CurrentBlock(_))
             | (Request::GetConfig, Response::Config(_))

@@ -1,89 +1,227 @@
-//! Reads the old settlements of a transfer, and computes its remainders.
+//! Reads the old settlements of transfers, and computes their payers and remainders.
+//!
+//! Any caller can choose the ID and the `reference` of a settlement for a transfer of its own. So a
+//! record counts only if an earlier release accepted it, and it debits the payees of its parent.
 
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join;
 use mergeledger_types::{
-    AccountId, Body, Leg, LegacyState, PaymentId, RefusalReason, Settlement, StoredOperation,
+    AccountId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState, PaymentId,
+    PaymentSettlements, Settlement, SettlementAction, StoredOperation,
 };
 
-use super::encoding::{SettlementRecord, derive_settlement_id};
+use super::encoding::{SettlementRecord, derive_settlement_id, hash_key};
 use crate::ClientError;
 
 /// A read ends at this many unused indices. Clients left no gap, and a replay of only some
 /// settlements left a shorter one.
 const MIN_LOOKAHEAD_COUNT: u32 = 4;
+/// The chains of a query share their lookups up to this length. Longer ones are read one at a time.
+const MAX_SHARED_RECORD_COUNT: usize = 8;
+/// An answer ends with the list that reaches this many settlements.
+const MAX_LISTED_RECORD_COUNT: usize = 1024;
 
 pub(super) trait History {
+    /// See [`StoredOperation::is_legacy`].
+    fn get_end_block(&self) -> BlockNumber;
+
     async fn find_operations(
         &self,
         ids: &[PaymentId],
     ) -> Result<Vec<Option<StoredOperation>>, ClientError>;
-
-    async fn find_ancestor(&self, id: PaymentId) -> Result<Option<StoredOperation>, ClientError>;
 }
 
-pub(super) struct LegacyChain {
-    payment: PaymentId,
-    /// Each with the account that a refund pays: its `from` or, for a capture, the first payer.
-    legs: Vec<(Leg, AccountId)>,
+/// Each of `settlements` must have a `parent_state`, and an old committed transfer as its parent.
+pub(super) async fn check_settlements(
+    history: &impl History,
+    settlements: Vec<Settlement>,
+) -> Result<Vec<LegacyCheck>, ClientError> {
+    let mut checks = Vec::from_iter(settlements.iter().map(|_| None));
+    let mut parent_indices = BTreeMap::<_, Vec<_>>::new();
+    for (index, settlement) in settlements.iter().enumerate() {
+        parent_indices.entry(settlement.parent).or_default().push(index);
+    }
+    let parents = Vec::from_iter(parent_indices.keys().copied());
+    let reads = start_reads(history, &parents).await?;
+    for (read, indices) in reads.into_iter().zip(parent_indices.into_values()) {
+        let chain = read.ok_or(ClientError::UnexpectedResponse)?.finish_read(history).await?;
+        let state = chain.compute_state(u32::MAX);
+        for index in indices {
+            checks[index] = Some(chain.check_settlement(&settlements[index], &state));
+        }
+    }
+    Ok(checks.into_iter().map(|check| check.expect("each settlement has a parent")).collect())
+}
+
+/// Returns the lists of a non-empty prefix of `payments`. `None` is not an old committed transfer.
+pub(super) async fn list_settlements(
+    history: &impl History,
+    payments: &[PaymentId],
+) -> Result<Vec<Option<PaymentSettlements>>, ClientError> {
+    let (mut lists, mut record_count) = (Vec::new(), 0);
+    for read in start_reads(history, payments).await? {
+        let Some(read) = read else {
+            lists.push(None);
+            continue;
+        };
+        let chain = read.finish_read(history).await?;
+        record_count += chain.settlements.len();
+        lists.push(Some(PaymentSettlements {
+            state: Some(chain.compute_state(u32::MAX)),
+            payment: chain.payment,
+            settlements: chain.settlements.into_values().collect(),
+            needs_legacy_state: false,
+        }));
+        if record_count >= MAX_LISTED_RECORD_COUNT {
+            break;
+        }
+    }
+    Ok(lists)
+}
+
+/// Returns `None` for a transfer that cannot be a settlement, which then needs no lookup.
+pub(super) fn decode_settlement(stored: &StoredOperation) -> Option<SettlementRecord> {
+    SettlementRecord::decode_operation(&stored.operation).filter(SettlementRecord::has_key_hash)
+}
+
+struct LegacyChain {
+    payment: StoredOperation,
+    /// For each leg, the account that a refund pays: its `from` or, for a capture, the first payer.
+    payers: Vec<AccountId>,
     /// By index, which is the order of their outcomes. It includes the refused ones.
     settlements: BTreeMap<u32, StoredOperation>,
+    /// The `key_hash` of each of `settlements` that has one, and its lowest index.
+    key_indices: BTreeMap<u64, u32>,
 }
 
 impl LegacyChain {
-    /// `payment` must be a committed transfer.
-    pub async fn read(history: &impl History, payment: PaymentId) -> Result<Self, ClientError> {
-        let (legs, settlements) =
-            try_join(read_legs(history, payment), read_settlements(history, payment)).await?;
-        Ok(Self { payment, legs, settlements })
+    /// `state` is the one after all old settlements.
+    fn check_settlement(&self, settlement: &Settlement, state: &ParentState) -> LegacyCheck {
+        let Some(&index) = self.key_indices.get(&hash_key(settlement.key)) else {
+            let mut parent_state = settlement.parent_state.clone().expect("the parent was found");
+            parent_state.apply_legacy_state(state);
+            return LegacyCheck::New(parent_state);
+        };
+        let stored = &self.settlements[&index];
+        let record = decode_settlement(stored).expect("a record with a key decodes");
+        let remainders =
+            Vec::from_iter(self.compute_state(index).legs.iter().map(|it| it.remainder));
+        let pays_payers = record.legs.iter().all(|&(index, leg)| leg.to == self.payers[index]);
+        if !record.matches_request(settlement, &remainders)
+            || matches!(settlement.action, SettlementAction::Refund(_)) && !pays_payers
+        {
+            return LegacyCheck::Conflict;
+        }
+        // Like every settlement's, a commit has the amount of its first leg.
+        let outcome = match stored.outcome {
+            Outcome::Committed { block, .. } => {
+                Outcome::Committed { block, amount: Some(record.legs[0].1.amount) }
+            }
+            refusal @ Outcome::Refused { .. } => refusal,
+        };
+        LegacyCheck::Repeat { id: stored.operation.id, outcome }
     }
 
-    pub fn into_settlements(self) -> impl Iterator<Item = StoredOperation> {
-        self.settlements.into_values()
-    }
-
-    pub fn compute_state(&self) -> LegacyState {
-        let payers = self.legs.iter().map(|&(_, payer)| payer);
-        LegacyState { legs: payers.zip(self.compute_remainders(u32::MAX)).collect() }
-    }
-
-    /// Returns the outcome of the key of `settlement` if it has one, or `IdConflict` if that is
-    /// the outcome of another request.
-    pub fn find_key(
-        &self,
-        settlement: &Settlement,
-    ) -> Option<Result<&StoredOperation, RefusalReason>> {
-        self.settlements.values().find_map(|stored| {
-            let record = SettlementRecord::decode_operation(&stored.operation)
-                .filter(|record| record.has_key(settlement.key))?;
-            let is_repeat =
-                record.matches_request(settlement, &self.compute_remainders(record.index));
-            Some(is_repeat.then_some(stored).ok_or(RefusalReason::IdConflict))
-        })
-    }
-
-    /// Returns the remainder of each leg before the settlement with `end_index`.
-    fn compute_remainders(&self, end_index: u32) -> Vec<u64> {
-        let get_amount = |&(leg, payer): &(Leg, _)| if leg.to == payer { 0 } else { leg.amount };
-        let mut remainders = Vec::from_iter(self.legs.iter().map(get_amount));
+    /// Returns the state before the settlement with `end_index`.
+    fn compute_state(&self, end_index: u32) -> ParentState {
+        let state = ParentState::from_record(&self.payment).ok().flatten();
+        let mut state = state.expect("the payment is a committed transfer");
+        let legs = get_committed_legs(&self.payment).iter().zip(&self.payers);
+        state.legs = legs.map(|(&leg, &payer)| ParentLeg::new(leg, payer)).collect();
         for (_, stored) in self.settlements.range(..end_index) {
-            let record = SettlementRecord::decode_operation(&stored.operation);
-            let record = record.filter(|record| record.payment == self.payment);
+            let record = self.decode_own_settlement(stored);
             for (position, leg) in get_committed_legs(stored).iter().enumerate() {
-                let index = match &record {
-                    Some(record) => Some(record.legs[position].0),
+                let parent_leg = match &record {
+                    Some(record) => Some(&mut state.legs[record.legs[position].0]),
                     // A row that was replayed without its code and reference has moved money too.
-                    None => (0..remainders.len())
-                        .find(|&index| self.legs[index].0.to == leg.from && remainders[index] > 0),
+                    None => {
+                        state.legs.iter_mut().find(|it| it.source == leg.from && it.remainder > 0)
+                    }
                 };
-                if let Some(remainder) = index.and_then(|index| remainders.get_mut(index)) {
-                    *remainder = remainder.saturating_sub(leg.amount);
+                if let Some(parent_leg) = parent_leg {
+                    parent_leg.remainder = parent_leg.remainder.saturating_sub(leg.amount);
                 }
             }
         }
-        remainders
+        state
     }
+
+    /// Returns `None` unless `stored` names the payment, and debits the payees of the legs that it names.
+    fn decode_own_settlement(&self, stored: &StoredOperation) -> Option<SettlementRecord> {
+        let legs = get_committed_legs(&self.payment);
+        SettlementRecord::decode_operation(&stored.operation)
+            .filter(|record| record.payment == self.payment.operation.id)
+            .filter(|record| record.debits_payees(legs))
+    }
+
+    /// Ignores a transfer that debits no payee of the payment.
+    fn add_settlement(&mut self, index: u32, stored: StoredOperation) {
+        let payment_legs = get_committed_legs(&self.payment);
+        if let Body::Transfer { legs, .. } = &stored.operation.body
+            && !legs.iter().any(|leg| payment_legs.iter().any(|it| it.to == leg.from))
+        {
+            return;
+        }
+        if let Some(record) = self.decode_own_settlement(&stored).filter(|it| it.has_key_hash()) {
+            self.key_indices.entry(record.key_hash).or_insert(index);
+        }
+        self.settlements.insert(index, stored);
+    }
+}
+
+/// The search for the records at the settlement IDs of one payment.
+struct Scan {
+    payment: PaymentId,
+    records: BTreeMap<u32, StoredOperation>,
+    is_finished: bool,
+}
+
+/// A chain whose payers are known.
+struct ChainRead {
+    payment: StoredOperation,
+    payers: Vec<AccountId>,
+    scan: Scan,
+}
+
+impl ChainRead {
+    async fn finish_read(mut self, history: &impl History) -> Result<LegacyChain, ClientError> {
+        advance_scans(history, std::slice::from_mut(&mut self.scan), usize::MAX).await?;
+        let (Self { payment, payers, scan }, (settlements, key_indices)) =
+            (self, Default::default());
+        let mut chain = LegacyChain { payment, payers, settlements, key_indices };
+        scan.records.into_iter().for_each(|(index, stored)| chain.add_settlement(index, stored));
+        Ok(chain)
+    }
+}
+
+/// `None` is not an old committed transfer.
+async fn start_reads(
+    history: &impl History,
+    ids: &[PaymentId],
+) -> Result<Vec<Option<ChainRead>>, ClientError> {
+    let create_scan = |&payment| Scan { payment, records: BTreeMap::new(), is_finished: false };
+    let mut scans = Vec::from_iter(ids.iter().map(create_scan));
+    let read_payments = async {
+        let payments = find_legacy_records(history, ids).await?;
+        read_payers(history, &payments).await.map(|payers| (payments, payers))
+    };
+    let ((payments, payers), ()) =
+        try_join(read_payments, advance_scans(history, &mut scans, MAX_SHARED_RECORD_COUNT))
+            .await?;
+    let create_read = |((payment, payers), scan): ((Option<_>, _), _)| {
+        let payment = payment.filter(|it| !get_committed_legs(it).is_empty())?;
+        Some(ChainRead { payment, payers, scan })
+    };
+    Ok(payments.into_iter().zip(payers).zip(scans).map(create_read).collect())
+}
+
+async fn find_legacy_records(
+    history: &impl History,
+    ids: &[PaymentId],
+) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+    let records = history.find_operations(ids).await?.into_iter();
+    Ok(records.map(|it| it.filter(|stored| stored.is_legacy(history.get_end_block()))).collect())
 }
 
 /// Returns none unless `stored` is a committed transfer.
@@ -94,44 +232,65 @@ fn get_committed_legs(stored: &StoredOperation) -> &[Leg] {
     }
 }
 
-/// Follows each leg of `payment` back to a transfer that is not a settlement, for its payer.
-async fn read_legs(
+/// Follows each leg of `payments` back to a transfer that is not a settlement, for its payer.
+///
+/// An import may have put a parent into a later block than its settlement, so the order is not checked.
+/// But a parent must have paid the settlement's whole amount to the account that it debits.
+async fn read_payers(
     history: &impl History,
-    payment: PaymentId,
-) -> Result<Vec<(Leg, AccountId)>, ClientError> {
-    let stored = history.find_operations(&[payment]).await?.pop().flatten();
-    let mut stored = stored.ok_or(ClientError::UnexpectedResponse)?;
-    let legs = get_committed_legs(&stored).to_vec();
-    let mut sources = Vec::from_iter(legs.iter().copied().enumerate());
-    while let Some(record) = SettlementRecord::decode_operation(&stored.operation)
-        && record.has_key_hash()
-        && let Some(parent) = history.find_ancestor(record.payment).await?
-        && let parent_legs = get_committed_legs(&parent)
-        && record.legs.iter().all(|&(leg_index, _)| leg_index < parent_legs.len())
-    {
-        for source in &mut sources {
-            let leg_index = record.legs[source.0].0;
-            *source = (leg_index, parent_legs[leg_index]);
-        }
-        stored = parent;
+    payments: &[Option<StoredOperation>],
+) -> Result<Vec<Vec<AccountId>>, ClientError> {
+    // For each leg of a payment, its index and its payer in the oldest ancestor so far.
+    let list_sources = |payment: &Option<_>| {
+        let legs = payment.iter().flat_map(get_committed_legs);
+        Vec::from_iter(legs.map(|leg| leg.from).enumerate())
+    };
+    let mut sources = Vec::from_iter(payments.iter().map(list_sources));
+    let mut children = Vec::from_iter(
+        (payments.iter().enumerate())
+            .filter_map(|(index, payment)| Some((index, decode_settlement(payment.as_ref()?)?))),
+    );
+    while !children.is_empty() {
+        let ids = Vec::from_iter(children.iter().map(|(_, record)| record.payment));
+        let parents = find_legacy_records(history, &ids).await?;
+        let follow_parent = |((index, record), parent): ((usize, SettlementRecord), Option<_>)| {
+            let parent = parent.filter(|it| record.is_covered_by(get_committed_legs(it)))?;
+            for source in &mut sources[index] {
+                let leg_index = record.legs[source.0].0;
+                *source = (leg_index, get_committed_legs(&parent)[leg_index].from);
+            }
+            Some((index, decode_settlement(&parent)?))
+        };
+        children = children.into_iter().zip(parents).filter_map(follow_parent).collect();
     }
-    Ok(legs.into_iter().zip(sources.into_iter().map(|(_, source)| source.from)).collect())
+    Ok(sources.into_iter().map(|legs| legs.into_iter().map(|source| source.1).collect()).collect())
 }
 
-/// Doubles the range of indices until a lookup finds nothing.
-async fn read_settlements(
+/// Doubles the range of each scan until a lookup finds nothing, or it has over `max_record_count` records.
+async fn advance_scans(
     history: &impl History,
-    payment: PaymentId,
-) -> Result<BTreeMap<u32, StoredOperation>, ClientError> {
-    let mut found = BTreeMap::new();
+    scans: &mut [Scan],
+    max_record_count: usize,
+) -> Result<(), ClientError> {
     loop {
-        let first_index = found.keys().next_back().map_or(0, |index| index + 1);
-        let indices = first_index..first_index + MIN_LOOKAHEAD_COUNT.max(found.len() as u32);
-        let ids = Vec::from_iter(indices.clone().map(|index| derive_settlement_id(payment, index)));
-        let operations = history.find_operations(&ids).await?;
-        if operations.iter().all(Option::is_none) {
-            return Ok(found);
+        let (mut ids, mut active_scans) = (Vec::new(), Vec::new());
+        for scan in scans.iter_mut() {
+            if !scan.is_finished && scan.records.len() <= max_record_count {
+                let first = scan.records.keys().next_back().map_or(0, |index| index + 1);
+                let indices = first..first + MIN_LOOKAHEAD_COUNT.max(scan.records.len() as u32);
+                ids.extend(indices.clone().map(|index| derive_settlement_id(scan.payment, index)));
+                active_scans.push((scan, indices));
+            }
         }
-        found.extend(indices.zip(operations).filter_map(|(index, stored)| Some((index, stored?))));
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let mut records = find_legacy_records(history, &ids).await?.into_iter();
+        for (scan, indices) in active_scans {
+            let previous_count = scan.records.len();
+            let entries = indices.zip(&mut records);
+            scan.records.extend(entries.filter_map(|(index, stored)| Some((index, stored?))));
+            scan.is_finished = scan.records.len() == previous_count;
+        }
     }
 }

@@ -52,22 +52,20 @@ pub(super) fn hash_key(key: PaymentId) -> u64 {
 /// A transfer, interpreted as a settlement.
 pub(super) struct SettlementRecord {
     pub payment: PaymentId,
-    pub index: u32,
-    key_hash: u64,
+    pub key_hash: u64,
     request_hash: u32,
     /// Each with the index of the payment's leg. These are all equal, or strictly ascending.
     pub legs: Vec<(usize, Leg)>,
 }
 
 impl SettlementRecord {
-    /// A plain transfer may decode too. Its `payment` is then a pseudorandom, unused ID.
+    /// A plain transfer may decode too. Its `payment` is then a pseudorandom ID, which a caller can take.
     pub fn decode_operation(operation: &Operation) -> Option<Self> {
         let Body::Transfer { ref legs, code, reference, .. } = operation.body else { return None };
         let leg_indices = (0..MAX_LEG_COUNT).filter(|leg_index| code & 1 << leg_index != 0);
         let index = reference as u32;
         (code.is_power_of_two() || code.count_ones() as usize == legs.len()).then(|| Self {
             payment: permute_id(operation.id, index, FEISTEL_ROUNDS.into_iter().rev()),
-            index,
             key_hash: (reference >> 64) as u64,
             request_hash: (reference >> 32) as u32,
             legs: leg_indices.cycle().zip(legs.iter().copied()).collect(),
@@ -79,8 +77,20 @@ impl SettlementRecord {
         self.key_hash != 0
     }
 
-    pub fn has_key(&self, key: PaymentId) -> bool {
-        self.key_hash == hash_key(key)
+    /// Returns whether each leg debits the payee of its leg in `payment_legs`, in that leg's asset.
+    pub fn debits_payees(&self, payment_legs: &[Leg]) -> bool {
+        self.legs.iter().all(|&(index, leg)| {
+            payment_legs.get(index).is_some_and(|it| (it.to, it.asset) == (leg.from, leg.asset))
+        })
+    }
+
+    /// Like [`Self::debits_payees`], but the record must also take at most the amount of each leg.
+    pub fn is_covered_by(&self, payment_legs: &[Leg]) -> bool {
+        self.debits_payees(payment_legs)
+            && self.legs.chunk_by(|left, right| left.0 == right.0).all(|legs| {
+                let amount: u128 = legs.iter().map(|(_, leg)| u128::from(leg.amount)).sum();
+                amount <= payment_legs[legs[0].0].amount.into()
+            })
     }
 
     /// `remainders` are those of the payment's legs just before this record. The hash has only 32

@@ -1,29 +1,36 @@
 //! Chains in the encoding of releases 0.3.0 and 0.4.0.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
-use mergeledger_types::{AccountId, AssetId, Body, Leg, LegPortion, Operation, SettlementAction};
+use mergeledger_types::{
+    AccountId, ActorId, AssetId, Body, Leg, LegPortion, LegacyCheck, Operation, Outcome,
+    Settlement, SettlementAction,
+};
 
 use super::encoding::{HashedRequest, derive_settlement_id, hash_key};
 use super::*;
 
 const PAYMENT: PaymentId = PaymentId(1);
 const HOLDS: u64 = 100;
+const END_BLOCK: BlockNumber = BlockNumber(10);
 
+/// The records, and the number of lookups so far.
 #[derive(Default)]
-struct FakeHistory(BTreeMap<PaymentId, StoredOperation>);
+struct FakeHistory(BTreeMap<PaymentId, StoredOperation>, Cell<usize>);
 
 impl History for FakeHistory {
+    fn get_end_block(&self) -> BlockNumber {
+        END_BLOCK
+    }
+
     async fn find_operations(
         &self,
         ids: &[PaymentId],
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        self.1.update(|count| count + 1);
         Ok(ids.iter().map(|id| self.0.get(id).cloned()).collect())
-    }
-
-    async fn find_ancestor(&self, id: PaymentId) -> Result<Option<StoredOperation>, ClientError> {
-        Ok(self.0.get(&id).cloned())
     }
 }
 
@@ -72,14 +79,39 @@ impl FakeHistory {
         id
     }
 
-    fn read_chain(&self, payment: PaymentId) -> LegacyChain {
-        LegacyChain::read(self, payment).now_or_never().unwrap().unwrap()
+    fn read_list(&self, payment: PaymentId) -> PaymentSettlements {
+        list_settlements(self, &[payment]).now_or_never().unwrap().unwrap().remove(0).unwrap()
+    }
+
+    /// Returns the payer and the remainder of each leg.
+    fn read_legs(&self, payment: PaymentId) -> Vec<(AccountId, u64)> {
+        self.read_list(payment)
+            .state
+            .unwrap()
+            .legs
+            .iter()
+            .map(|it| (it.payer, it.remainder))
+            .collect()
+    }
+
+    fn create_settlement(
+        &self,
+        parent: PaymentId,
+        key: u128,
+        action: SettlementAction,
+    ) -> Settlement {
+        let parent_state = mergeledger_types::ParentState::from_record(&self.0[&parent]).unwrap();
+        Settlement { parent_state, ..Settlement::new(parent, PaymentId(key), action) }
     }
 
     /// Returns `None` if the key is unused, and else whether `action` repeats its request.
     fn match_key(&self, key: u128, action: SettlementAction) -> Option<bool> {
-        let settlement = Settlement::new(PAYMENT, PaymentId(key), action);
-        self.read_chain(PAYMENT).find_key(&settlement).map(|result| result.is_ok())
+        let settlements = vec![self.create_settlement(PAYMENT, key, action)];
+        match check_settlements(self, settlements).now_or_never().unwrap().unwrap()[0] {
+            LegacyCheck::New(_) => None,
+            LegacyCheck::Repeat { .. } => Some(true),
+            LegacyCheck::Conflict => Some(false),
+        }
     }
 }
 
@@ -128,8 +160,10 @@ fn stored_settlements_keep_their_keys_and_bound_their_payment() {
         history.commit_transfer(PaymentId(id), legs, code, reference);
         assert_eq!(history.match_key(key, action), Some(true));
         assert_eq!(history.match_key(key, SettlementAction::create_refund(Some(5))), Some(false));
-        let state = history.read_chain(PAYMENT).compute_state();
-        assert_eq!(state.legs, [(AccountId(1), remainders[0]), (AccountId(2), remainders[1])]);
+        assert_eq!(
+            history.read_legs(PAYMENT),
+            [(AccountId(1), remainders[0]), (AccountId(2), remainders[1])]
+        );
     }
 }
 
@@ -137,7 +171,7 @@ fn stored_settlements_keep_their_keys_and_bound_their_payment() {
 fn replayed_row_counts_after_a_gap_and_without_its_reference() {
     let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
     history.commit_transfer(derive_settlement_id(PAYMENT, 3), &[(HOLDS, 1, 60)], 0, 0);
-    assert_eq!(history.read_chain(PAYMENT).compute_state().legs, [(AccountId(1), 40)]);
+    assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), 40)]);
 }
 
 #[test]
@@ -147,7 +181,7 @@ fn long_chain_is_read_completely() {
         let id = derive_settlement_id(PAYMENT, index);
         history.commit_transfer(id, &[(HOLDS, 1, 1)], 1, 1 << 64 | u128::from(index));
     }
-    assert_eq!(history.read_chain(PAYMENT).compute_state().legs, [(AccountId(1), 4000)]);
+    assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), 4000)]);
 }
 
 #[test]
@@ -190,5 +224,78 @@ fn payer_of_a_chain_of_captures_is_that_of_its_first_transfer() {
         let request = HashedRequest::Capture { portion, to, release_remainder: false };
         payment = history.commit_settlement(payment, request, &[(from, to.0, 50)]);
     }
-    assert_eq!(history.read_chain(payment).compute_state().legs, [(AccountId(7), 50)]);
+    assert_eq!(history.read_legs(payment), [(AccountId(7), 50)]);
+}
+
+/// Commits the refund of the remainder of `PAYMENT` under the key 7, with `leg`.
+fn create_refunded_history(leg: (u64, u64, u64)) -> (FakeHistory, PaymentId) {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+    let id = history.commit_settlement(PAYMENT, HashedRequest::RefundRemainder, &[leg]);
+    (history, id)
+}
+
+#[test]
+fn settlement_counts_only_if_an_earlier_release_accepted_it() {
+    for (block, actor, is_legacy) in [(9, 0, true), (13, 0, true), (10, 1, false), (100, 0, false)]
+    {
+        let (mut history, id) = create_refunded_history((HOLDS, 1, 100));
+        let stored = history.0.get_mut(&id).unwrap();
+        (stored.outcome, stored.actor) = (Outcome::new(BlockNumber(block), None), ActorId(actor));
+        assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), if is_legacy { 0 } else { 100 })]);
+        assert_eq!(
+            history.match_key(7, SettlementAction::create_refund(None)).is_some(),
+            is_legacy
+        );
+    }
+}
+
+#[test]
+fn transfer_from_another_account_is_no_settlement() {
+    let (history, _) = create_refunded_history((66, 1, 100));
+    assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), 100)]);
+    assert_eq!(history.read_list(PAYMENT).settlements, []);
+    assert_eq!(history.match_key(7, SettlementAction::create_refund(None)), None);
+}
+
+#[test]
+fn transfer_to_another_account_is_not_replayed_as_a_refund() {
+    let (history, _) = create_refunded_history((HOLDS, 66, 100));
+    assert_eq!(history.match_key(7, SettlementAction::create_refund(None)), Some(false));
+}
+
+#[test]
+fn ancestor_must_be_old_and_have_paid_the_amount_to_the_debited_account() {
+    for (leg, actor, payer) in
+        [((66, 7, 50), 0, 66), ((66, 7, 50), 1, 7), ((66, 67, 50), 0, 7), ((66, 7, 49), 0, 7)]
+    {
+        let mut history = FakeHistory::new(&[leg]);
+        history.0.get_mut(&PAYMENT).unwrap().actor = ActorId(actor);
+        let id = history.commit_settlement(PAYMENT, HashedRequest::RefundRemainder, &[(7, 8, 50)]);
+        assert_eq!(history.read_legs(id), [(AccountId(payer), 50)], "{leg:?}, actor {actor}");
+    }
+}
+
+#[test]
+fn parents_of_a_batch_share_their_lookups() {
+    let (mut history, parents) = (FakeHistory::default(), (1..=1000).map(PaymentId));
+    for parent in parents.clone() {
+        history.commit_transfer(parent, &[(1, HOLDS, 100)], 1, 1 << 64);
+        history.commit_settlement(parent, HashedRequest::RefundRemainder, &[(HOLDS, 1, 100)]);
+    }
+    let create_refund =
+        |it| history.create_settlement(it, 7, SettlementAction::create_refund(None));
+    let checks = check_settlements(&history, parents.map(create_refund).collect());
+    let checks = checks.now_or_never().unwrap().unwrap();
+    assert!(checks.iter().all(|check| matches!(check, LegacyCheck::Repeat { .. })));
+    assert_eq!(history.1.get(), 4, "the parents, their ancestors, and two ranges of indices");
+}
+
+#[test]
+fn answer_ends_after_a_long_list() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 5000)]);
+    for index in 0..600 {
+        history.commit_transfer(derive_settlement_id(PAYMENT, index), &[(HOLDS, 1, 1)], 0, 0);
+    }
+    let lists = list_settlements(&history, &[PAYMENT; 32]).now_or_never().unwrap().unwrap();
+    assert_eq!(Vec::from_iter(lists.iter().flatten().map(|it| it.settlements.len())), [600, 600]);
 }

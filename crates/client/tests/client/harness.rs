@@ -181,7 +181,7 @@ impl Harness {
                     self.sent_frames.push((self.now_millis, node, frame.clone()));
                     self.requests.push((node, frame));
                 }
-                ClientOutput::Results { call, results, unknown_cause, is_last } => {
+                ClientOutput::Results { call, results, unknown_cause, is_last, .. } => {
                     let has_unknown = results.iter().any(|entry| entry.1 == SubmitResult::Unknown);
                     assert_eq!(unknown_cause.is_some(), has_unknown);
                     self.unknown_causes.extend(unknown_cause);

@@ -15,7 +15,7 @@ use mergeledger_types::{Actors, BlockNumber, OperationTable, PaymentId};
 
 use super::archive_queue::count_task_ids;
 use super::batch_part::{BatchPart, Exceptions, decode_parts};
-use super::legacy_read::{LegacyRead, collect_stated_states};
+use super::legacy_read::{LegacyRead, LegacySource};
 use super::parent_search::{ParentSearch, ParentSource};
 use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
@@ -67,6 +67,7 @@ pub(crate) struct IdCheckResult {
     pub(super) failed_parts: Vec<BatchPart>,
     /// The batches that failed validation.
     pub(super) rejections: Vec<(ReplyAddress, Rejection)>,
+    /// The new settlements of transfers from before release 0.5.0.
     pub legacy_reads: Vec<LegacyRead>,
     pub error: Option<StorageError>,
 }
@@ -108,36 +109,17 @@ impl IdCheckResult {
     fn validate_parts(&mut self, parts: &mut Vec<BatchPart>, actors: &Actors) -> OperationTable {
         let mut operations = OperationTable::default();
         operations.reserve_rows(parts.iter().map(|it| it.bytes.len() / OPERATION_BYTES).sum());
-        let mut removals = Vec::new();
         let is_removed = |part: &mut BatchPart| {
             let Some(submission) = part.submission.take() else {
                 decode_batches(&part.bytes, &mut operations).expect("the batch is validated");
                 return false;
             };
-            let first_index = operations.len();
-            let stated_states = (submission.validate_part(part, &mut operations, actors))
-                .map(|()| collect_stated_states(&operations, first_index));
-            let is_kept = stated_states.as_ref().is_ok_and(BTreeMap::is_empty);
-            removals.extend((!is_kept).then_some((submission, stated_states)));
-            !is_kept
+            let rejection = submission.validate_part(part, &mut operations, actors).err();
+            let is_removed = rejection.is_some();
+            self.rejections.extend(rejection.map(|rejection| (part.address, rejection)));
+            is_removed
         };
-        let removed_parts = Vec::from_iter(parts.extract_if(.., is_removed));
-        if removed_parts.is_empty() {
-            return operations;
-        }
-        for (part, (submission, stated_states)) in removed_parts.into_iter().zip(removals) {
-            match stated_states {
-                Ok(stated_states) => self.legacy_reads.push(LegacyRead {
-                    block: self.block,
-                    stated_states,
-                    principal: submission.submitter.principal.clone(),
-                    shard: submission.shard,
-                    part,
-                }),
-                Err(rejection) => self.rejections.push((part.address, rejection)),
-            }
-        }
-        decode_parts(parts)
+        if parts.extract_if(.., is_removed).count() == 0 { operations } else { decode_parts(parts) }
     }
 
     /// `operations` are those of `parts`.
@@ -230,11 +212,17 @@ impl IdCheckResult {
         };
         self.error = self.error.take().or(parents.loss);
         let (mut start, mut changed_indices) = (0, &parents.changed_indices[..]);
+        let mut legacy_indices = &parents.legacy_indices[..];
+        legacy_indices.iter().for_each(|&index| results[index] = Some(OperationResult::Deferred));
         for mut part in parts {
             let end = start + part.ids.len();
             let changed_count = changed_indices.partition_point(|&index| index < end);
+            let legacy_count = legacy_indices.partition_point(|&index| index < end);
             if results[start..end].iter().any(Option::is_some) {
-                self.split_part(part, (&operations, start), &results[start..end]);
+                let indices =
+                    legacy_indices.split_off(..legacy_count).expect("the count is in range");
+                let indices = Vec::from_iter(indices.iter().map(|index| (index - start) as u32));
+                self.split_part(search, part, (&operations, start), &results[start..end], &indices);
             } else {
                 if changed_count > 0 {
                     part.replace_operations(&operations, start);
@@ -250,15 +238,21 @@ impl IdCheckResult {
         self.new_parts.push(part);
     }
 
-    /// An operation without a result is new, and one that is `Deferred` needs a wider scope.
+    /// An operation without a result is new, and one that is `Deferred` needs a wider scope, unless it
+    /// is in the ascending `legacy_indices`.
     fn split_part(
         &mut self,
+        search: &ParentSearch,
         mut part: BatchPart,
         (operations, first_index): (&OperationTable, usize),
         results: &[Option<OperationResult>],
+        legacy_indices: &[u32],
     ) {
         let has_answer = results.iter().flatten().any(|&it| it != OperationResult::Deferred);
-        let is_cold = |&index: &u32| results[index as usize] == Some(OperationResult::Deferred);
+        let is_cold = |&index: &u32| {
+            results[index as usize] == Some(OperationResult::Deferred)
+                && legacy_indices.binary_search(&index).is_err()
+        };
         let cold_indices = Vec::from_iter((0..results.len() as u32).filter(is_cold));
         let new_indices = Vec::from_iter(
             (0..).zip(results).filter_map(|(index, result)| result.is_none().then_some(index)),
@@ -273,6 +267,8 @@ impl IdCheckResult {
         let mut cold_parts = Vec::from_iter(
             cold_groups.iter().map(|it| part.select_operations(operations, first_index, it)),
         );
+        let mut legacy_part = (!legacy_indices.is_empty())
+            .then(|| part.select_operations(operations, first_index, legacy_indices));
 
         // Stored results share the batch's first response, which saves a frame.
         let mut needs_answer = has_answer;
@@ -281,11 +277,24 @@ impl IdCheckResult {
             needs_answer &= !part.transfer_first_response(&mut new_part, &list_results(results));
             self.add_new_part(new_part);
         } else if !has_answer {
+            let (successor, indices) = match &mut legacy_part {
+                Some(legacy_part) => (legacy_part, legacy_indices),
+                None => (&mut cold_parts[0], &cold_groups[0][..]),
+            };
             let mut other_results = list_results(results);
-            other_results.retain(|(index, _)| cold_groups[0].binary_search(index).is_err());
-            part.transfer_first_response(&mut cold_parts[0], &other_results);
+            other_results.retain(|(index, _)| indices.binary_search(index).is_err());
+            part.transfer_first_response(successor, &other_results);
         }
         self.cold_parts.extend(cold_parts);
+        if let Some(mut part) = legacy_part {
+            part.checked_block = Some(self.block);
+            let (block, end_block) = (self.block, search.source.legacy_end_block);
+            self.legacy_reads.push(LegacyRead {
+                block,
+                end_block,
+                source: LegacySource::Batch(part),
+            });
+        }
         if needs_answer {
             let results = results.iter().map(|result| result.unwrap_or(OperationResult::Deferred));
             self.answers.push((part, (0..).zip(results).collect()));

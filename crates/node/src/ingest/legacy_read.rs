@@ -1,60 +1,136 @@
-//! Replaces what callers state about the settlements of releases 0.3.0 and 0.4.0.
+//! The requests that wait for the settlements of releases 0.3.0 and 0.4.0.
 //!
 //! Those are in other shards than their parent, so the driver reads them with the node's credentials.
-//! A batch with a `legacy` field leaves the ID check after its validation, and returns to it afterwards.
+//! A new settlement of an old transfer leaves the ID check with its parent's state, and returns to the
+//! intake once the old keys are checked.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use mergeledger_protocol::client::Rejection;
-use mergeledger_types::{BlockNumber, LegacyState, OperationTable, PaymentId, Principal, ShardId};
+use mergeledger_protocol::client::{Answer, OperationResult, Rejection, Response};
+use mergeledger_types::{
+    BlockNumber, LegacyAnswer, LegacyCheck, LegacyQuery, PaymentId, Refusal, RefusalReason, Scope,
+};
 
 use super::BatchPart;
+use crate::context::Context;
+use crate::outgoing::ReplyAddress;
 
-/// By parent. A parent that does not exist has no entry.
-pub type LegacyStates = BTreeMap<PaymentId, LegacyState>;
-
-/// An admitted batch. The driver returns it to [`crate::Node::handle_legacy_read`].
+/// The driver returns it to [`crate::Node::handle_legacy_read`].
 pub struct LegacyRead {
-    /// Every old settlement has its outcome by this block.
+    /// The minimum block of the lookups.
     pub block: BlockNumber,
-    /// The driver reads the states of these parents. The values are the caller's.
-    pub stated_states: LegacyStates,
-    pub(crate) principal: Principal,
-    pub(crate) shard: ShardId,
-    pub(crate) part: BatchPart,
+    /// See `ClusterConfig::find_legacy_end_block`.
+    pub end_block: BlockNumber,
+    pub(crate) source: LegacySource,
+}
+
+pub(crate) enum LegacySource {
+    /// Has only settlements, and is checked through the read's block.
+    Batch(BatchPart),
+    #[expect(dead_code, reason = "no request asks for lists yet")]
+    List { address: ReplyAddress, payments: Vec<PaymentId>, scope: Arc<Scope> },
 }
 
 impl LegacyRead {
-    pub fn get_byte_count(&self) -> usize {
-        self.part.bytes.len()
+    pub fn get_memory_bytes(&self) -> usize {
+        match &self.source {
+            LegacySource::Batch(part) => part.get_memory_bytes(),
+            LegacySource::List { payments, .. } => size_of::<Self>() + size_of_val(&payments[..]),
+        }
     }
 
-    /// Returns the batch with `states` in place of the caller's.
-    pub(crate) fn apply_states(
-        mut self,
-        states: Result<LegacyStates, Rejection>,
-    ) -> Result<BatchPart, Rejection> {
-        let states = states?;
-        let mut operations = self.part.decode_operations();
-        for settlement in operations.iter_settlements_mut().filter(|it| it.legacy.is_some()) {
-            settlement.legacy = states.get(&settlement.parent).cloned().map(Box::new);
+    /// Returns `None` for a read of lists.
+    pub fn count_settlements(&self) -> Option<usize> {
+        match &self.source {
+            LegacySource::Batch(part) => Some(part.ids.len()),
+            LegacySource::List { .. } => None,
         }
-        self.part.replace_operations(&operations, 0);
-        Ok(self.part)
+    }
+
+    pub fn create_query(&self) -> LegacyQuery {
+        match &self.source {
+            LegacySource::Batch(part) => LegacyQuery::CheckSettlements(
+                part.decode_operations().iter_settlements().cloned().collect(),
+            ),
+            LegacySource::List { payments, .. } => LegacyQuery::ListSettlements(payments.clone()),
+        }
+    }
+
+    /// Sends the responses that `answer` determines. Returns the settlements whose keys are new.
+    pub(crate) fn apply_answer(
+        self,
+        answer: Result<LegacyAnswer, Rejection>,
+        context: &mut Context,
+    ) -> Option<BatchPart> {
+        match (self.source, answer) {
+            (
+                LegacySource::Batch(BatchPart { address, .. }) | LegacySource::List { address, .. },
+                Err(rejection),
+            ) => context.outgoing.send_rejection(address, rejection),
+            (LegacySource::Batch(part), Ok(LegacyAnswer::Checks(checks))) => {
+                return apply_checks(part, checks, self.block, context);
+            }
+            (LegacySource::List { address, scope, .. }, Ok(LegacyAnswer::Lists(lists))) => {
+                let lists = lists.into_iter().map(|list| scope.filter_settlements(list?)).collect();
+                let (block, answer) = (self.block, Answer::Settlements(lists));
+                context.outgoing.send_response(address, Response::Answer { block, answer });
+            }
+            _ => unreachable!("the answer is of another kind of query"),
+        }
+        None
     }
 }
 
-/// Reads the rows from `first_index` on.
-pub(super) fn collect_stated_states(
-    operations: &OperationTable,
-    first_index: usize,
-) -> LegacyStates {
-    if !operations.may_have_other_bodies() {
-        return LegacyStates::new();
+fn apply_checks(
+    mut part: BatchPart,
+    checks: Vec<LegacyCheck>,
+    block: BlockNumber,
+    context: &mut Context,
+) -> Option<BatchPart> {
+    assert_eq!(checks.len(), part.ids.len(), "each settlement has one check");
+    let mut operations = part.decode_operations();
+    // The read may have outlasted the credential. A repeat of the batch gets the exact rejection.
+    let actor = context.feed.config.audit_log.actors.find_actor(operations.get_actor(0));
+    if actor.is_some_and(|actor| actor.is_revoked) {
+        context.outgoing.send_rejection(part.address, Rejection::Unavailable);
+        return None;
     }
-    let states = operations.get_rows()[first_index..].iter().filter_map(|row| {
-        let settlement = operations.get_body(row).get_settlement()?;
-        Some((settlement.parent, LegacyState::clone(settlement.legacy.as_ref()?)))
-    });
-    states.collect()
+    let (mut new_indices, mut stored_ids, mut results) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, check) in (0..).zip(checks) {
+        let result = match check {
+            LegacyCheck::New(state) => {
+                operations.set_parent_state(index as usize, state);
+                new_indices.push(index);
+                OperationResult::Deferred
+            }
+            LegacyCheck::Repeat { id, outcome } => {
+                stored_ids.push((part.get_client_index(index), id));
+                OperationResult::Replayed(outcome)
+            }
+            LegacyCheck::Conflict => OperationResult::Refused(Refusal {
+                reason: RefusalReason::IdConflict,
+                account: None,
+            }),
+        };
+        results.push((index, result));
+    }
+    if new_indices.len() == results.len() {
+        part.replace_operations(&operations, 0);
+        return Some(part);
+    }
+    if !stored_ids.is_empty() {
+        // Only the IDs matter, each at its index in the client's batch.
+        let mut records = vec![None; part.get_client_index(results.len() as u32 - 1) as usize + 1];
+        for (index, id) in stored_ids {
+            let operation =
+                mergeledger_types::Operation { id, body: mergeledger_types::Body::Cancel };
+            let outcome = mergeledger_types::Outcome::new(block, None);
+            records[index as usize] =
+                Some(mergeledger_types::StoredOperation::new(operation, outcome));
+        }
+        let answer = Answer::Payments(records);
+        context.outgoing.send_response(part.address, Response::Answer { block, answer });
+    }
+    part.send_results(block, 0..results.len() as u32, &results, context);
+    (!new_indices.is_empty()).then(|| part.select_operations(&operations, 0, &new_indices))
 }

@@ -37,6 +37,8 @@ pub(super) struct ParentSearch<'a> {
 pub(super) struct ParentSearchResult {
     /// The settlements with a new `parent_state`, ascending.
     pub changed_indices: Vec<usize>,
+    /// Those of them that need a `LegacyRead`.
+    pub legacy_indices: Vec<usize>,
     /// The error of a lost archive object.
     pub loss: Option<StorageError>,
 }
@@ -68,7 +70,7 @@ impl ParentSearch<'_> {
         let unresolved_ids =
             BTreeSet::from_iter(lookup.unresolved_positions.iter().map(|&it| ids[it as usize]));
         let records = FamilyRecords::new(lookup.stored.iter().map(|hit| &hit.1));
-        let mut states = Vec::new();
+        let (mut states, mut legacy_indices) = (Vec::new(), Vec::new());
         for (index, settlement @ Settlement { parent, .. }) in settlements {
             if [*parent, parent.derive_family_id()].iter().any(|id| unresolved_ids.contains(id)) {
                 results[index] = Some(OperationResult::Deferred);
@@ -76,7 +78,16 @@ impl ParentSearch<'_> {
             }
             let scope = self.source.actors.find_ranged_scope(operations.get_actor(index));
             match self.find_newer_state(settlement, scope, &records) {
-                Ok(state) => states.extend(state.map(|state| (index, state))),
+                Ok(state) => {
+                    let end_block = self.source.legacy_end_block;
+                    if records
+                        .find_record(*parent)
+                        .is_some_and(|it| may_have_legacy_settlements(it, end_block))
+                    {
+                        legacy_indices.push(index);
+                    }
+                    states.extend(state.map(|state| (index, state)))
+                }
                 Err(reason) => {
                     results[index] =
                         Some(OperationResult::Refused(Refusal { reason, account: None }))
@@ -85,7 +96,7 @@ impl ParentSearch<'_> {
         }
         let changed_indices = states.iter().map(|(index, _)| *index).collect();
         states.into_iter().for_each(|(index, state)| operations.set_parent_state(index, state));
-        Ok(ParentSearchResult { changed_indices, loss })
+        Ok(ParentSearchResult { changed_indices, legacy_indices, loss })
     }
 
     /// Returns `None` if the `parent_state` of `settlement` still holds.
@@ -104,16 +115,7 @@ impl ParentSearch<'_> {
         {
             return Err(RefusalReason::PaymentNotFound);
         }
-        let mut state = ParentState::from_record(parent)?;
-        if let Some(state) = &mut state
-            && may_have_legacy_settlements(parent, self.source.legacy_end_block)
-        {
-            // Required also after a commit, because only the client checks the old keys. The value
-            // is the node's own: see `LegacyRead`.
-            let legacy = settlement.legacy.as_ref().ok_or(RefusalReason::LegacyStateRequired)?;
-            state.apply_legacy_state(legacy)?;
-        }
-        Ok(settled_state.or(state))
+        Ok(settled_state.or(ParentState::from_record(parent)?))
     }
 }
 
@@ -123,5 +125,5 @@ pub(crate) fn may_have_legacy_settlements(
 ) -> bool {
     matches!(record.operation.body, Body::Transfer { .. })
         && record.outcome.get_refusal().is_none()
-        && record.outcome.get_block() < legacy_end_block
+        && record.is_legacy(legacy_end_block)
 }

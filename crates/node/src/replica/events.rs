@@ -144,8 +144,12 @@ impl Replica {
                 if !matches!(phase, Phase::Open(_)) {
                     self.streams.reject_all(context);
                 }
-                // Only a check in memory has legacy reads, and it cannot fail.
-                error.map_or(Ok(()), Err)?;
+                if let Some(error) = error {
+                    for read in legacy_reads {
+                        read.apply_answer(Err(Rejection::Unavailable), context);
+                    }
+                    return Err(error.into());
+                }
                 return Ok(Some(ReplicaOutput::LegacyReads(legacy_reads)));
             }
             (ReplicaEvent::CrossChecked(block, result), _) => {
