@@ -19,7 +19,8 @@ creates its successor and lists again. A head has a committed log position, the 
 | Has a position that the log or its ancestry has | Writes the next one, and records its number in the log. |
 | Has a seal, or any other position | Proposes `EndLedger`. No cut can follow that entry. |
 | Is older than the recorded number | Reports an outdated copy, and writes nothing. |
-| Is corrupt and not its own, or cannot be read | Reports the error, and goes on cutting. |
+| Is corrupt and not its own | Proposes `RequireHead`, and cuts nothing until it has written a head. |
+| Cannot be read | Reports the error, goes on cutting, and hands over if another voter can read it. |
 
 - **No false end.** A deposed leader also sees a head that its log lacks. But that head shows a commit of a later term, which preceded the proposal, so Raft
   never commits the proposal. An ambiguous or late write has a committed position, which every successor has. So heads need no writer identity.
@@ -27,6 +28,11 @@ creates its successor and lists again. A head has a committed log position, the 
   pruned name. The second listing shows that, no reader uses that head, and the next pruning deletes it.
 - **Pauses.** A cut needs an attempt that started within 2 s, and that has ended or is 800 ms old. Measuring from its end would accept an attempt that a pause had interrupted.
   With a timeout of 1 s, an archive that hangs would leave no margin between one attempt's expiry and the next one's timeout.
+- **Standstill.** A restore cannot tell a pause from a stop. So a leader that was not polled for 5 s cuts only after it has written a head, and so does a new leader whose last cut is that old
+  by the voters' median clock. If the first attempt fails or times out, it proposes `RequireHead`, which leads to the same wait as a recovery.
+- **Probes.** Every other node reads the newest head every 5 s, and every second once no head has been recorded for 2 s. It reports a seal, whose end the leader commits.
+  It never judges another head, because its state may lag. A probe that passes the leader's own checks within 2 s makes a voter eligible as a successor.
+  A probe only reads, so a node that has failed as the leader is not eligible for 30 s.
 - **Recovery.** A new generation delivers no update to any node until its leader has *written* a head. Two copies that only read the head would both pass.
   Restarted nodes therefore open no replica, answer nothing and upload nothing.
 - **Tails.** A head is up to 1 s old. A snapshot from after the newest head has its position, and on real processes it spent 100 units a second time. So a recovered leader
@@ -40,8 +46,8 @@ creates its successor and lists again. A head has a committed log position, the 
 - **Watch.** A snapshot that started within a second of its creation took the next head, and the running original was fenced. That is safe, but a copy must not stop
   production. A recovered leader now succeeds only a head that has stayed the newest for 2 s. The original's next head has a position that the copy lacks.
   Safety does not depend on the watch: the create-only write still decides.
-- **Restore.** It observes the heads before it chooses its block, watches them for 10 s while the nodes restore, and writes the seal last. It seals every lineage
-  of the archive that restores connect to the restored one, because a second restore of one backup is a fork too.
+- **Restore.** It observes the heads before it chooses its block, watches them and the tails for 10 s while the nodes restore, and writes the seal last. It seals every lineage
+  of the archive that restores connect to the restored one, because a second restore of one backup is a fork too. A rehearsal connects nothing. Each node reads the seals before it founds the ledger.
 - **Second restore.** A seal names the new cluster, and a head names its own. If no head of the archive has the cluster of the newest seal, no seal can reach that
   cluster, and the restore is refused. A first version only warned, and both ledgers committed. The same cluster may repeat its restore, because `bootstrap` founds
   one ledger per deployment. A backup of stopped nodes has no heads, so its seal is head 1.
@@ -73,10 +79,9 @@ creates its successor and lists again. A head has a committed log position, the 
 ## What remains
 
 - Without an archive, no fork can be detected.
-- Disk copies that have the newest tail's block pass. That is under 1 s, or the length of an archive outage.
-- A live cluster that cannot reach its archive commits until it can. `--accept-loss-after` is the operator's statement that no such cluster exists.
-- A restore seals only the archive that it reads. It cannot see a restore from a copy of that archive or one by an earlier release, or fence a cluster of an earlier release before its upgrade.
-- A leader whose node file lacks `archive` writes no head.
+- Disk copies that have the newest tail's block [pass](bug-listed-5-old-disks-without-a-newer-archive.md). That is under 1 s, or the length of an archive outage.
+- A live cluster of which no node reaches the archive [commits until one does](bug-listed-3-cluster-without-its-archive-ignores-seal.md). `--accept-loss-after` is the operator's statement that no such cluster exists.
+- A restore [seals only the archive that it reads](bug-listed-4-restore-from-a-copy-fences-nothing.md). It cannot see a restore from a copy of that archive or one by an earlier release, or fence a cluster of an earlier release before its upgrade.
 - A copy takes the lineage if the original writes no head during the watch, as when it is stopped. The original is then fenced.
 
 ## Details in 0.5.0
