@@ -1,13 +1,13 @@
 //! The object store that all nodes share, and its faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveState};
 use mergeledger_storage::{HistoryObject, HistoryObjectId, MemoryObjectStore, ObjectStore};
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 use crate::random::Random;
 
@@ -18,6 +18,14 @@ pub enum ArchiveAction {
     SetErrorRate(f64),
     /// Added to each job that uses the archive.
     SetDelay(Duration),
+    /// Replaces that delay for one node.
+    SetNodeDelay(NodeId, Duration),
+    /// Fails every request of this node.
+    DisconnectNode(NodeId),
+    /// The node's next start has no archive.
+    RemoveSetting(NodeId),
+    /// Fails every write, and no read.
+    RejectWrites,
     /// Changes a byte of a random object.
     CorruptObject,
     /// Removes a random object that has a successor, and so is recorded. `Heal` could not tell which
@@ -51,6 +59,8 @@ impl ArchiveAction {
 #[derive(Clone)]
 pub struct SimulatedArchive {
     pub objects: MemoryObjectStore,
+    /// The node that sends this clone's requests.
+    node: Option<NodeId>,
     state: Arc<Mutex<StoreState>>,
 }
 
@@ -58,7 +68,11 @@ struct StoreState {
     random: Random,
     error_rate: f64,
     delay: Duration,
+    node_delays: BTreeMap<NodeId, Duration>,
     corrupts_writes: bool,
+    rejects_writes: bool,
+    disconnected_nodes: BTreeSet<NodeId>,
+    nodes_without_setting: BTreeSet<NodeId>,
     /// The intact content of each lost object.
     originals: BTreeMap<String, Bytes>,
     loss_rate: f64,
@@ -79,12 +93,25 @@ impl SimulatedArchive {
             delay,
             corrupts_writes,
             originals,
+            node_delays: BTreeMap::new(),
+            rejects_writes: false,
+            disconnected_nodes: BTreeSet::new(),
+            nodes_without_setting: BTreeSet::new(),
             loss_rate: 0.0,
             audit_limit: None,
             lost_objects: BTreeMap::new(),
             recorded_positions,
         };
-        Self { objects: MemoryObjectStore::default(), state: Arc::new(Mutex::new(state)) }
+        Self {
+            objects: MemoryObjectStore::default(),
+            node: None,
+            state: Arc::new(Mutex::new(state)),
+        }
+    }
+
+    pub(crate) fn open_for_node(&self, node: NodeId) -> Option<Arc<dyn ObjectStore>> {
+        let has_setting = !self.lock_state().nodes_without_setting.contains(&node);
+        has_setting.then(|| Arc::new(Self { node: Some(node), ..self.clone() }) as _)
     }
 
     pub(crate) fn observe_state(&self, archive: &ArchiveState) {
@@ -111,8 +138,9 @@ impl SimulatedArchive {
         state.audit_limit.or(blocks.min()).unwrap_or_default()
     }
 
-    pub(crate) fn get_delay(&self) -> Duration {
-        self.lock_state().delay
+    pub(crate) fn get_delay(&self, node: NodeId) -> Duration {
+        let state = self.lock_state();
+        state.node_delays.get(&node).copied().unwrap_or(state.delay)
     }
 
     pub(crate) fn apply_action(&self, action: ArchiveAction) {
@@ -121,6 +149,10 @@ impl SimulatedArchive {
             ArchiveAction::SetErrorRate(error_rate) => state.error_rate = error_rate,
             ArchiveAction::SetDelay(delay) => state.delay = delay,
             ArchiveAction::SetLossRate(loss_rate) => state.loss_rate = loss_rate,
+            ArchiveAction::SetNodeDelay(node, delay) => _ = state.node_delays.insert(node, delay),
+            ArchiveAction::DisconnectNode(node) => _ = state.disconnected_nodes.insert(node),
+            ArchiveAction::RemoveSetting(node) => _ = state.nodes_without_setting.insert(node),
+            ArchiveAction::RejectWrites => state.rejects_writes = true,
             ArchiveAction::CorruptWrites => state.corrupts_writes = true,
             ArchiveAction::CorruptObject | ArchiveAction::RemoveObject => {
                 let is_removal = matches!(action, ArchiveAction::RemoveObject);
@@ -138,6 +170,9 @@ impl SimulatedArchive {
             ArchiveAction::Heal => {
                 (state.error_rate, state.loss_rate, state.delay, state.corrupts_writes) =
                     Default::default();
+                (state.rejects_writes, state.disconnected_nodes, state.nodes_without_setting) =
+                    Default::default();
+                state.node_delays.clear();
                 for (name, bytes) in std::mem::take(&mut state.originals) {
                     self.objects.replace_object(&name, Some(bytes));
                 }
@@ -237,8 +272,12 @@ impl SimulatedArchive {
         name: &str,
         write: impl FnOnce(&mut StoreState) -> io::Result<()>,
     ) -> io::Result<()> {
+        self.check_connection()?;
         let result = self.start_request();
         let mut state = self.lock_state();
+        if state.rejects_writes {
+            return Err(io::Error::other("the simulated archive is read-only"));
+        }
         if result.is_err() && (state.error_rate == 1.0 || state.random.draw_bool(0.5)) {
             return result;
         }
@@ -249,7 +288,15 @@ impl SimulatedArchive {
         result
     }
 
+    fn check_connection(&self) -> io::Result<()> {
+        match self.node.is_some_and(|node| self.lock_state().disconnected_nodes.contains(&node)) {
+            true => Err(io::Error::other("this node cannot reach the simulated archive")),
+            false => Ok(()),
+        }
+    }
+
     fn start_request(&self) -> io::Result<()> {
+        self.check_connection()?;
         let mut state = self.lock_state();
         let error_rate = state.error_rate;
         match state.random.draw_bool(error_rate) {

@@ -56,14 +56,14 @@ impl Environment {
     }
 
     /// Returns how long a job of `lane` waits for the archive.
-    pub fn get_archive_delay(&self, lane: Lane) -> Duration {
+    pub fn get_archive_delay(&self, node: NodeId, lane: Lane) -> Duration {
         let archive = self.archive.as_ref().filter(|_| {
             matches!(
                 lane,
                 Lane::Archive | Lane::ArchiveRead | Lane::ArchiveMaintenance | Lane::Head
             )
         });
-        archive.map_or(Duration::ZERO, SimulatedArchive::get_delay)
+        archive.map_or(Duration::ZERO, |archive| archive.get_delay(node))
     }
 
     /// Adds a frame and the time of its sending to the trace hash.

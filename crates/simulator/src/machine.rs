@@ -177,7 +177,10 @@ impl Machine {
             hash_seed: HashSeed(boot_nonce),
             genesis,
             limits,
-            archive: environment.archive.clone().map(|archive| Arc::new(archive) as _),
+            archive: environment
+                .archive
+                .as_ref()
+                .and_then(|archive| archive.open_for_node(self.id)),
         };
         let mut node = Node::open(options, Arc::new(self.disk.clone()), MonotonicTime::default())?;
         // As if an operator repeated `bootstrap`, so that only the nodes' data prevents a second ledger.
@@ -411,7 +414,7 @@ impl Machine {
         let allows_partial_results =
             partial_result_bytes < usize::MAX && matches!(lane, Lane::Compute | Lane::Demand);
         let job = RunningJob { lane, allows_partial_results, tasks, results: Vec::new() };
-        let delay = self.draw_job_delay(lane) + environment.get_archive_delay(lane);
+        let delay = self.draw_job_delay(lane) + environment.get_archive_delay(self.id, lane);
         self.schedule_event(delay, ProcessEvent::RunTasks(job), environment);
     }
 
