@@ -161,6 +161,22 @@ impl DecidedBlock {
         self.actual_legs.extend(record.actual_legs.map(|legs| (index as u32, legs.into())));
     }
 
+    /// Returns whether a record other than a settlement has a settlement's ID, which releases up to
+    /// 0.4.0 accepted.
+    pub fn has_reserved_id(&self) -> bool {
+        let mut rows = self.operations.get_rows().iter().filter(|row| row.id.is_settlement());
+        rows.any(|row| self.operations.get_body(row).get_settlement().is_none())
+    }
+
+    /// Sorts by ID.
+    pub fn sort_records(&mut self) {
+        let mut records = Vec::from_iter(self.iter_records());
+        records.sort_by_key(|record| record.id);
+        let mut sorted = Self::new(self.block, self.timestamp_micros, OperationTable::default());
+        records.into_iter().for_each(|record| sorted.push_record(record));
+        *self = sorted;
+    }
+
     /// Appends the records of `source` for which `predicate` holds.
     pub fn extend_selected(&mut self, source: &Self, predicate: impl FnMut(&RecordView) -> bool) {
         source.iter_records().filter(predicate).for_each(|record| self.push_record(record));

@@ -75,12 +75,17 @@ impl EncodedBlock {
         Page::parse(self.header.row_format, self.get_section(page))
     }
 
+    /// Returns the records in the same order on every replica.
     pub fn decode_operations(&self) -> Result<DecidedBlock, DecodeError> {
         let BlockHeader { block, timestamp_micros, operation_count, .. } = self.header;
         let mut decided = DecidedBlock { block, timestamp_micros, ..DecidedBlock::default() };
         decided.operations.reserve_rows(self.body.len().min(operation_count as usize));
         for &page in &self.header.pages {
             self.parse_page(page)?.decode_into(&mut decided)?;
+        }
+        // Releases up to 0.4.0 put such a record into another page than a repair does.
+        if decided.has_reserved_id() {
+            decided.sort_records();
         }
         Ok(decided)
     }
@@ -298,6 +303,19 @@ mod tests {
         );
         records.sort_by_key(|record| record.operation.id);
         records
+    }
+
+    #[test]
+    fn block_with_a_reserved_id_decodes_equally_from_any_layout() {
+        let reserved_id = PaymentId(1).derive_settlement_id(PaymentId(2));
+        let ids = Vec::from_iter((1..1000).map(PaymentId).chain([reserved_id]));
+        let [left, right] = [ids.clone(), ids.into_iter().rev().collect()].map(|ids| {
+            let operations = ids.into_iter().map(|id| Operation { id, body: Body::Cancel });
+            let decided = DecidedBlock::new(BlockNumber(1), 0, operations.collect());
+            MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded.decode_operations().unwrap()
+        });
+        assert_eq!(left.operations.len(), 1000);
+        assert!(left == right, "the order depends on the layout");
     }
 
     proptest! {

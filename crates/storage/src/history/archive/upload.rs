@@ -153,8 +153,10 @@ fn is_equivalent_block(archived: &EncodedBlock, own: &EncodedBlock) -> bool {
     let mut match_count = 0;
     let filter = archived.get_section(header.filter);
     visit_filter_matches(filter, &dense_ids, |&id| IdHash::new(id), |_| match_count += 1);
-    match_count == dense_ids.len()
-        && dense_ids.len() + header.outlier_count as usize == decided.operations.len()
+    let is_indexed = match_count == dense_ids.len()
+        && dense_ids.len() + header.outlier_count as usize == decided.operations.len();
+    // Releases up to 0.4.0 gave a reserved ID another key.
+    (is_indexed || decided.has_reserved_id())
         && header.pages.len() == own.header.pages.len()
         && DecidedBlock::are_equivalent(own.decode_operations().ok().as_ref(), Some(&decided))
 }
