@@ -2,12 +2,14 @@
 
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{decode_prefix, encode};
+use mergeledger_types::OperationTable;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::cap_window::CapWindow;
 use crate::effects::{ChainLink, EffectsFormat};
 use crate::input_checksum::compute_input_checksum;
 use crate::state::LedgerState;
+use crate::worklist::DeferredQueue;
 
 /// The values of [`ShardDigest::effects`] before and after one block.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,15 +41,35 @@ impl LedgerState {
     /// # Panics
     /// If a staged block has created accounts.
     pub fn compute_digest(&self) -> ShardDigest {
-        assert_eq!(self.table.get_account_count(), self.account_count, "a block is staged");
-        let queue_checksum = compute_input_checksum(&self.queue.operations, EffectsFormat::Current);
-        let bytes =
-            encode(&(&self.supply, self.may_have_deferrals, &self.queue.ages, queue_checksum));
-        let checksum = self
-            .table
+        self.create_digest_function()(&self.queue.operations)
+    }
+
+    /// Returns the digest of this state as a function of the deferred operations.
+    pub fn create_digest_function(&self) -> impl Fn(&OperationTable) -> ShardDigest {
+        let Self {
+            digest,
+            supply,
+            queue: DeferredQueue { ages, operations: _ },
+            may_have_deferrals,
+            cap_window,
+            holds,
+            table,
+            account_count,
+            // `digest` covers these.
+            shard: _,
+            shard_count: _,
+            block: _,
+            timestamp_micros: _,
+        } = self;
+        assert_eq!(table.get_account_count(), *account_count, "a block is staged");
+        let checksum = table
             .get_checksum_sum()
-            .wrapping_add(self.holds.get_checksum())
-            .wrapping_add(self.cap_window.as_ref().map_or(0, CapWindow::compute_checksum));
-        ShardDigest { effects: self.digest as u64, state: xxh3_64_with_seed(&bytes, checksum) }
+            .wrapping_add(holds.get_checksum())
+            .wrapping_add(cap_window.as_ref().map_or(0, CapWindow::compute_checksum));
+        move |operations| {
+            let queue_checksum = compute_input_checksum(operations, EffectsFormat::Current);
+            let bytes = encode(&(supply, may_have_deferrals, ages, queue_checksum));
+            ShardDigest { effects: *digest as u64, state: xxh3_64_with_seed(&bytes, checksum) }
+        }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, OperationTable, ParentState, PaymentId, Settlement,
+    Account, AccountId, Actors, BlockNumber, OperationTable, ParentState, PaymentId, Settlement,
     ShardCount, ShardId, ShardSummary, StoredOperation,
 };
 
@@ -17,6 +17,7 @@ use crate::effects::{AppliedEffects, ChainLink, ReceivedEffects, encode_effects}
 use crate::execution::StagedBlock;
 use crate::holds::OpenHold;
 use crate::input_checksum::compute_input_checksum;
+use crate::lost_actors::LostActors;
 use crate::options::LedgerOptions;
 use crate::outcomes::{BlockOutcomes, collect_results, derive_outcomes, validate_decisions};
 use crate::pipeline::{BlockStarter, StartedBlock};
@@ -36,6 +37,7 @@ use crate::{
 /// while a block is staged; those that take a block return `None` if it is not readable.
 pub struct ShardLedger {
     state: LedgerState,
+    lost_actors: LostActors,
     staged_block: Option<StagedBlock>,
     /// Consecutive, and ending with that of the newest block.
     before_images: VecDeque<BeforeImage>,
@@ -59,12 +61,44 @@ impl ShardLedger {
         seed: HashSeed,
         bytes: &[u8],
     ) -> Result<Self, DecodeError> {
-        LedgerState::decode_checkpoint(shard, shard_count, seed, bytes).map(Self::from_state)
+        let (state, lost_actors) = LedgerState::decode_checkpoint(shard, shard_count, seed, bytes)?;
+        Ok(Self { lost_actors, ..Self::from_state(state) })
+    }
+
+    /// Returns whether a deferred payment lacks its actor, because it is from a checkpoint of an earlier
+    /// disk format. The ledger can then apply effects, but its state digest may be wrong.
+    pub fn has_lost_actors(&self) -> bool {
+        !self.lost_actors.is_empty()
+    }
+
+    /// Takes lost actors from the operations that `load_input` returns for one of the last blocks.
+    pub fn recover_actors_from_inputs(
+        &mut self,
+        load_input: impl FnMut(BlockNumber) -> Option<OperationTable>,
+    ) {
+        self.lost_actors.recover_from_inputs(&mut self.state, load_input);
+    }
+
+    /// Takes the cluster's `actors`. Payments from before the first of them have none.
+    pub fn recover_actors_from_list(&mut self, actors: &Actors) {
+        self.lost_actors.recover_from_list(&self.state, actors);
+    }
+
+    /// Searches for the lost actors with which the newest block has the digest `committed`.
+    pub fn recover_actors_from_digest(&mut self, actors: &Actors, committed: ShardDigest) {
+        self.lost_actors.recover_from_digest(&mut self.state, actors, committed);
+    }
+
+    /// Returns the name of a part of the state that a checkpoint would not reproduce. It checks nothing
+    /// while a block is staged.
+    pub fn find_checkpoint_omission(&self) -> Option<&'static str> {
+        self.staged_block.is_none().then(|| self.state.find_checkpoint_omission())?
     }
 
     pub(crate) fn from_state(state: LedgerState) -> Self {
         Self {
             state,
+            lost_actors: LostActors::default(),
             staged_block: None,
             before_images: VecDeque::new(),
             image_bytes: 0,
@@ -216,6 +250,7 @@ impl ShardLedger {
     ) {
         let StartedBlock { block, mut staged_block, unresolved_indices, .. } = started;
         assert_eq!(block, self.state.block + 1, "a staged block must follow the newest block");
+        assert!(!self.has_lost_actors(), "a deferred payment of block {block} lacks its actor");
         self.abort_block();
         staged_block.attach_queue(&self.state.queue, &unresolved_indices, stored);
         staged_block.attach_cap_window(self.state.cap_window.clone());
@@ -327,35 +362,46 @@ impl ShardLedger {
             bytes,
             digest,
         } = effects;
-        let state = &mut self.state;
-        state.block = state.block + 1;
+        // Execution and the copy of a block both change the state only here, and in `table`.
+        let LedgerState {
+            shard: _,
+            shard_count: _,
+            block,
+            timestamp_micros,
+            digest: state_digest,
+            supply,
+            queue,
+            may_have_deferrals,
+            cap_window,
+            holds,
+            table,
+            account_count,
+        } = &mut self.state;
+        *block = *block + 1;
         let BlockOutcomes {
             decided,
             results: BlockResults { exceptions, resolved },
             skipped_indices,
             next_queue,
-        } = derive_outcomes(state.block, std::mem::take(&mut state.queue), operations, &decisions);
-        state.holds.apply_changes(&decisions.settlements.hold_changes);
-        let previous_window = state.cap_window.take();
-        state.cap_window =
+        } = derive_outcomes(*block, std::mem::take(queue), operations, &decisions);
+        holds.apply_changes(&decisions.settlements.hold_changes);
+        let previous_window = cap_window.take();
+        *cap_window =
             decisions.cap_window.as_ref().map(|it| CapWindow::apply_change(previous_window, it));
-        let may_have_deferrals = decisions.may_have_deferrals;
-        (state.queue, state.may_have_deferrals) = (next_queue, may_have_deferrals);
+        (*queue, *may_have_deferrals) = (next_queue, decisions.may_have_deferrals);
+        self.lost_actors.retain_deferred(queue);
         for (&asset, &change) in &decisions.supply_changes {
-            state.supply.entry(asset).or_default().add_supply(change);
+            supply.entry(asset).or_default().add_supply(change);
         }
-        let replace_limits = |(index, limits)| (index, state.table.replace_limits(index, limits));
+        let replace_limits = |(index, limits)| (index, table.replace_limits(index, limits));
         let image = BeforeImage {
             previous_limits: new_limits.into_iter().map(replace_limits).collect(),
-            previous_digest: std::mem::replace(&mut state.digest, digest),
+            previous_digest: std::mem::replace(state_digest, digest),
             previous_timestamp_micros: std::mem::replace(
-                &mut state.timestamp_micros,
+                timestamp_micros,
                 decisions.timestamp_micros,
             ),
-            previous_account_count: std::mem::replace(
-                &mut state.account_count,
-                state.table.get_account_count(),
-            ),
+            previous_account_count: std::mem::replace(account_count, table.get_account_count()),
             balance_columns,
             counter_columns,
             supply_changes: decisions.supply_changes,
@@ -371,7 +417,7 @@ impl ShardLedger {
             skipped_indices,
             resolved,
             effects: bytes,
-            may_have_deferrals,
+            may_have_deferrals: decisions.may_have_deferrals,
             digest,
             statistics,
         }

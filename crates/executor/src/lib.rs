@@ -35,6 +35,7 @@ mod index_column;
 mod input_checksum;
 mod invariants;
 mod ledger;
+mod lost_actors;
 mod message;
 mod options;
 mod outcomes;

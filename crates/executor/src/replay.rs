@@ -175,31 +175,49 @@ impl Replay {
     pub fn load_checkpoint(&mut self, source: ShardId, bytes: &[u8]) -> Result<(), ReplayError> {
         let state =
             LedgerState::decode_checkpoint(source, self.get_source_count(), self.seed, bytes)
-                .and_then(|state| match state.block == self.checkpoint_blocks[source.to_index()] {
-                    true => Ok(state),
-                    false => Err(DecodeError::from_value(
-                        "block of the checkpoint",
-                        state.block.0,
-                        self.checkpoint_blocks[source.to_index()].0,
-                    )),
+                .and_then(|(state, _)| {
+                    match state.block == self.checkpoint_blocks[source.to_index()] {
+                        true => Ok(state),
+                        false => Err(DecodeError::from_value(
+                            "block of the checkpoint",
+                            state.block.0,
+                            self.checkpoint_blocks[source.to_index()].0,
+                        )),
+                    }
                 })
                 .map_err(|error| ReplayError::Checkpoint(source, error))?;
-        if self.supply_blocks[source.to_index()] == state.block
+        let LedgerState {
+            block,
+            supply,
+            holds,
+            table,
+            account_count,
+            // A restored ledger has its own shards, chain and time.
+            shard: _,
+            shard_count: _,
+            digest: _,
+            timestamp_micros: _,
+            // Its first block starts a new window, and has no deferred payments.
+            cap_window: _,
+            queue: _,
+            may_have_deferrals: _,
+        } = state;
+        if self.supply_blocks[source.to_index()] == block
             && let Some(target) = self.find_supply_target(source)
         {
-            for (asset, supply) in state.supply {
+            for (asset, supply) in supply {
                 target.state.supply.entry(asset).or_default().add_supply(supply);
             }
         }
         let target_count = self.get_target_count();
-        for hold in state.holds.iter_holds() {
+        for hold in holds.iter_holds() {
             if let Some(target) =
                 &mut self.targets[target_count.get_payment_shard(hold.id).to_index()]
             {
                 target.state.holds.put_hold(&hold);
             }
         }
-        for account in (0..state.account_count).map(|index| state.table.get_account(index)) {
+        for account in (0..account_count).map(|index| table.get_account(index)) {
             if let Some(target) =
                 &mut self.targets[target_count.get_account_shard(account.id).to_index()]
             {

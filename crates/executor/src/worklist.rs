@@ -9,7 +9,7 @@ use crate::table::{prefetch_lines, prefetch_value};
 pub type Position = u32;
 
 /// The payments that earlier blocks left undecided, oldest first.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct DeferredQueue {
     pub operations: OperationTable,
     /// For each operation, the blocks that deferred it: 1 to `MAX_AGE`.

@@ -31,6 +31,8 @@ pub(crate) struct CompletedBlock {
     /// From the block's time to a bound on the shard's next expiry. Zero if a hold is due.
     pub expiry_delay: Option<Duration>,
     pub digest: ShardDigest,
+    /// If true, the state part of `digest` may be wrong.
+    pub has_lost_actors: bool,
     pub statistics: BlockStatistics,
     pub account_count: u64,
     pub account_table_bytes: u64,

@@ -8,6 +8,7 @@ use mergeledger_protocol::status::NodeCounters;
 use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, OperationTable, ShardId};
 
+use crate::actor_migration::ActorMigration;
 use crate::history_backlog::HistoryBacklog;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub feed: SequencerView,
     pub log: LogWriter,
     pub store: Store,
+    pub actor_migration: ActorMigration,
     pub history_backlog: HistoryBacklog,
     pub execution_fault: Option<ExecutionFault>,
     pub outgoing: Outgoing,

@@ -6,6 +6,7 @@ use mergeledger_sequencer::FeedUpdate;
 use mergeledger_storage::{Disk, ObjectStore, Store};
 use mergeledger_types::MonotonicTime;
 
+use crate::actor_migration::ActorMigration;
 use crate::archive::Archiver;
 use crate::backup::Restore;
 use crate::identity::Identity;
@@ -21,6 +22,7 @@ pub(crate) struct DataDirectory {
     pub replicas: ReplicaSet,
     pub archiver: Archiver,
     pub restore: Restore,
+    pub actor_migration: ActorMigration,
 }
 
 impl DataDirectory {
@@ -32,7 +34,7 @@ impl DataDirectory {
         limits: &NodeLimits,
         now: MonotonicTime,
     ) -> Result<Self, NodeError> {
-        identity.claim_disk(disk.as_ref())?;
+        let actor_migration = identity.claim_disk(disk.as_ref())?;
         let (log, mut shard_logs) = LogWriter::open(Arc::clone(disk), limits)?;
         let store = Store::new(Arc::clone(disk), limits.history).with_archive(archive.clone());
         let archiver = Archiver::open(archive, Arc::clone(disk))?;
@@ -44,7 +46,8 @@ impl DataDirectory {
         let stored_block = logged_blocks.fold(store.find_last_checkpoint_block()?, Ord::max);
         let restore = Restore::open(Arc::clone(disk), stored_block)?;
         let scrub = Scrub::open(Arc::clone(disk), limits.scrub, now)?;
-        Ok(Self { log, store, replicas: ReplicaSet::new(shard_logs, scrub), archiver, restore })
+        let replicas = ReplicaSet::new(shard_logs, scrub);
+        Ok(Self { log, store, replicas, archiver, restore, actor_migration })
     }
 }
 

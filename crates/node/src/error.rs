@@ -28,6 +28,16 @@ pub enum NodeError {
          directory for analysis, and start this node with an empty one"
     )]
     Diverged { shard: ShardId, block: BlockNumber },
+    #[error(
+        "release 0.5.0 has marked shard {shard} as diverged at block {block}, which may be wrong; \
+         start this node with this release, which checks the mark"
+    )]
+    UncheckedDivergence { shard: ShardId, block: BlockNumber },
+    #[error(
+        "the checkpoint of shard {shard} lacks the actors of deferred payments; start the cluster \
+         with this release, which recovers them"
+    )]
+    LostActors { shard: ShardId },
     #[error("shard {shard} received input that passed its checksum but is malformed: {error}")]
     MalformedInput { shard: ShardId, error: DecodeError },
     #[error(

@@ -8,6 +8,7 @@ use mergeledger_types::{BlockNumber, ClusterId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
+use crate::actor_migration::{ACTORLESS_FORMAT_VERSION, ActorMigration};
 
 const FILE_NAME: &str = "identity";
 
@@ -21,21 +22,29 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// Checks that `disk` belongs to this identity, and claims it if it belongs to none.
-    pub fn claim_disk(&self, disk: &dyn Disk) -> Result<(), NodeError> {
+    pub fn claim_disk(&self, disk: &dyn Disk) -> Result<ActorMigration, NodeError> {
         let (version, stored) = Self::read_file(disk)?;
         match stored {
             Some(Self { cluster_id, node, .. })
                 if (cluster_id, node) != (self.cluster_id, self.node) =>
             {
-                Err(NodeError::ForeignDataDirectory { cluster_id, node })
+                return Err(NodeError::ForeignDataDirectory { cluster_id, node });
+            }
+            Some(Self { divergence, .. }) if version == ACTORLESS_FORMAT_VERSION => {
+                ActorMigration::begin(disk)?;
+                // An older release stops at the mark too.
+                if divergence.is_none() {
+                    self.write_file(disk)?;
+                }
             }
             Some(Self { divergence: Some((shard, block)), .. }) => {
-                Err(NodeError::Diverged { shard, block })
+                return Err(NodeError::Diverged { shard, block });
             }
-            Some(_) if version == FORMAT_VERSION => Ok(()),
+            Some(_) if version == FORMAT_VERSION => {}
             // An older release reads this file first, and so stops before it meets a newer one.
-            Some(_) | None => Ok(self.write_file(disk)?),
+            Some(_) | None => self.write_file(disk)?,
         }
+        Ok(ActorMigration::open(disk, stored.and_then(|it| it.divergence))?)
     }
 
     /// Returns the file's format version, and its content unless it is missing or corrupt.

@@ -3,6 +3,7 @@
 //! A [`Node`] takes frames, job results and the time, and returns frames and [`Job`]s. It never
 //! blocks after [`Node::open`], so the server and the simulator drive the same code.
 
+mod actor_migration;
 mod archive;
 mod authorization;
 mod backup;

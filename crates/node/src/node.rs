@@ -15,6 +15,7 @@ use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOu
 use mergeledger_storage::{Disk, ObjectStore};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, ShardId};
 
+use crate::actor_migration::ActorMigration;
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer, confirm_checkpoints};
 use crate::context::{Context, ExecutionFault};
@@ -117,7 +118,7 @@ impl Node {
     ) -> Result<Self, NodeError> {
         let NodeOptions { node, boot_nonce, hash_seed, genesis, limits, archive } = options;
         let identity = Identity { cluster_id: genesis.cluster_id, node, divergence: None };
-        let DataDirectory { log, store, replicas, archiver, restore } =
+        let DataDirectory { log, store, replicas, archiver, restore, actor_migration } =
             DataDirectory::open(identity, &disk, archive, &limits, now)?;
         let sequencer_options = SequencerOptions {
             node,
@@ -160,6 +161,7 @@ impl Node {
                 feed: SequencerView::new(genesis),
                 log,
                 store,
+                actor_migration,
                 history_backlog: HistoryBacklog::default(),
 
                 outgoing: Outgoing::new(node),
@@ -416,6 +418,13 @@ impl Node {
         self.backup_status = Some(BackupStatus { deletes_local_history, ..status });
     }
 
+    /// Returns a shard and a field of its state that a checkpoint would not reproduce. It copies all
+    /// state, so only the simulator calls it.
+    pub fn find_checkpoint_omission(&self) -> Option<(ShardId, &'static str)> {
+        let mut replicas = self.replicas.iter();
+        replicas.find_map(|it| Some((it.get_shard_id(), it.find_checkpoint_omission()?)))
+    }
+
     /// Returns `None` until the node has received a cut.
     pub fn get_backup_source(&self) -> Option<BackupSource> {
         BackupSource::collect(
@@ -634,6 +643,9 @@ impl Node {
             context.log.get_written_bytes(),
         );
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
+        if let Err(error) = ActorMigration::handle_tick(&self.replicas, &self.disk, context) {
+            context.stop_node(error);
+        }
         let table_bytes = self.replicas.iter().map(|it| it.get_account_table_bytes()).sum();
         context
             .store

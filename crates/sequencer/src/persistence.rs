@@ -464,15 +464,17 @@ mod tests {
     fn open_refuses_newer_formats() {
         let assert_refused = |disk: Arc<MemoryDisk>| {
             let result = WriteQueue::open(disk, 4096);
-            assert!(matches!(result, Err(StorageError::NewerFormat { version: 4, .. })));
+            let Err(StorageError::NewerFormat { version, .. }) = result else { panic!() };
+            assert_eq!(version, u32::from(FORMAT_VERSION) + 1);
         };
         let disk = Arc::new(MemoryDisk::new(0));
-        write_atomic_file(&*disk, MARKER_FILE_NAME, &[4]).unwrap();
+        write_atomic_file(&*disk, MARKER_FILE_NAME, &[FORMAT_VERSION + 1]).unwrap();
         assert_refused(disk);
 
         let disk = Arc::new(MemoryDisk::new(0));
         let mut log = WriteQueue::open(disk.clone(), 4096).unwrap().0.idle_write.unwrap().log;
-        log.append(&[LogRecord { header: vec![4], payload: Default::default() }]).unwrap();
+        log.append(&[LogRecord { header: vec![FORMAT_VERSION + 1], payload: Default::default() }])
+            .unwrap();
         assert_refused(disk);
     }
 

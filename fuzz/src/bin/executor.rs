@@ -109,6 +109,8 @@ fn run_input(input: &[u8]) -> Option<()> {
     let checkpoint = if selector == CHECKPOINT_SELECTOR { bytes } else { &FIXTURE.checkpoint };
     let mut ledger =
         ShardLedger::decode_checkpoint(SHARD, SHARD_COUNT, HashSeed(1), checkpoint).ok()?;
+    // A node executes no block while a deferred payment lacks its actor.
+    ledger.recover_actors_from_list(&Default::default());
     let first_block = ledger.get_block();
     match selector {
         CHECKPOINT_SELECTOR => {}

@@ -196,7 +196,10 @@ impl Tails {
             known_blocks = known_blocks.split_off(&start);
             for block in (start.max(history_block + 1).0..=end.0).map(BlockNumber) {
                 let content = decided.remove(&block);
-                if block <= max_block && known_blocks.get(&block).is_some_and(|it| *it != content) {
+                let differs = |known: &Option<_>| {
+                    !DecidedBlock::are_equivalent(known.as_ref(), content.as_ref())
+                };
+                if block <= max_block && known_blocks.get(&block).is_some_and(differs) {
                     let name = &name.object_name;
                     errors.push((
                         end,

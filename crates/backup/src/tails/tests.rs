@@ -9,7 +9,7 @@ use mergeledger_protocol::config::{Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::cut::Cut;
 use mergeledger_storage::{ArchiveTask, MemoryDisk, ShardStore, Store, create_archive_marker};
 use mergeledger_types::{
-    AssetId, Body, ClusterId, Lineage, NodeId, Operation, PaymentId, ShardCount,
+    ActorId, AssetId, Body, ClusterId, Lineage, NodeId, Operation, PaymentId, ShardCount,
 };
 
 use super::*;
@@ -232,6 +232,27 @@ fn second_upload_replaces_a_corrupt_tail_and_must_equal_an_intact_one() {
     let end = ledger.read_end();
     assert_eq!(end.block.0, 9);
     assert!(end.errors[0].contains("block 10 of shard 0 differs"), "{:?}", end.errors);
+}
+
+/// history-1
+#[test]
+fn tails_that_differ_only_in_a_missing_actor_are_restorable() {
+    let mut ledger = TestLedger::new();
+    ledger.run_blocks(9, ALL_NODES);
+    for (actor, expected_block) in [(1, 13), (2, 2)] {
+        let store = create_store().open_shard(ShardId(0)).unwrap().0;
+        for block in 1..=ledger.source.last_cut.block.0 {
+            let mut decided = create_block(ShardId(0), BlockNumber(block), 0);
+            let actors = vec![ActorId(actor); decided.operations.len()];
+            decided.operations.replace_actors(actors);
+            store.append_block(decided);
+        }
+        let replica = &mut ledger.source.replicas[0];
+        (replica.store, replica.tail_block) = (store, BlockNumber(2));
+        ledger.writers[0] = TailWriter::new(ledger.archive.clone());
+        ledger.run_blocks(3, ALL_NODES);
+        assert_eq!(ledger.read_end().block.0, expected_block);
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod fixture_copy;
 mod generator;
 mod inline_node;
 mod killed_cluster;
+mod lost_actors;
 mod newer_formats;
 mod node_process;
 mod released_cluster;
@@ -24,7 +25,7 @@ use crate::node_process::NodeProcess;
 use crate::requests::*;
 
 /// The newest disk format of a release. An unreleased format has no committed fixture.
-const RELEASED_FORMAT_VERSION: u32 = 2;
+const RELEASED_FORMAT_VERSION: u32 = 3;
 
 #[tokio::test]
 async fn node_reads_the_fixtures_of_every_released_version() {

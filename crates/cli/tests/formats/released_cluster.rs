@@ -76,6 +76,13 @@ impl ReleasedCluster {
         self.processes.entry(node).insert_entry(command.spawn().unwrap()).into_mut()
     }
 
+    pub fn kill_nodes(&mut self) {
+        for process in self.processes.values_mut() {
+            process.kill().ok();
+            process.wait().ok();
+        }
+    }
+
     pub async fn connect_client(&self) -> Client {
         let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
         Client::connect(&Profile::load(self.get_path("admin.toml")).unwrap(), options)
@@ -105,12 +112,9 @@ impl ReleasedCluster {
 
 impl Drop for ReleasedCluster {
     fn drop(&mut self) {
-        for (node, mut process) in std::mem::take(&mut self.processes) {
-            process.kill().ok();
-            process.wait().ok();
-            if std::thread::panicking() {
-                eprintln!("node {node}:\n{}", self.read_text(&format!("node-{node}.log")));
-            }
+        self.kill_nodes();
+        for node in self.processes.keys().filter(|_| std::thread::panicking()) {
+            eprintln!("node {node}:\n{}", self.read_text(&format!("node-{node}.log")));
         }
     }
 }

@@ -3,6 +3,7 @@
 mod cap_windows;
 mod contention;
 mod decoding;
+mod deferred_actors;
 mod earlier_rules;
 mod fixtures;
 mod generators;

@@ -49,6 +49,10 @@ pub fn execute_stopped_block(
         if shard.lock_state().ledger.get_block() + 1 != block {
             return Err(incomplete());
         }
+        shard.lock_state().ledger.recover_actors_from_list(&config.audit_log.actors);
+        if shard.lock_state().ledger.has_lost_actors() {
+            return Err((shard.id, NodeError::LostActors { shard: shard.id }));
+        }
         let (ranges, mut entries) = (cut.get_shard_ranges(shard.id).to_vec(), Vec::new());
         for &range in &ranges {
             let range_entries = nodes.iter().find_map(|node| node.load_entries(range));

@@ -13,6 +13,7 @@ use mergeledger_storage::{
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardCount, ShardId};
 
 use super::ExecutedBlock;
+use crate::actor_migration::ACTORLESS_FORMAT_VERSION;
 use crate::identity::Identity;
 use crate::log::{LogWriter, ShardLog};
 use crate::replica::{Shard, ShardError};
@@ -34,9 +35,12 @@ impl StoppedNode {
     /// `archive` supplies the blocks that the node has deleted locally.
     pub fn open(disk: Arc<dyn Disk>, archive: Arc<dyn ObjectStore>) -> Result<Self, NodeError> {
         let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::open(disk).map_err(StorageError::from)?);
-        let (_, identity) = Identity::read_file(&*disk)?;
+        let (version, identity) = Identity::read_file(&*disk)?;
         if let Some(Identity { divergence: Some((shard, block)), .. }) = identity {
-            return Err(NodeError::Diverged { shard, block });
+            return Err(match version {
+                ACTORLESS_FORMAT_VERSION => NodeError::UncheckedDivergence { shard, block },
+                _ => NodeError::Diverged { shard, block },
+            });
         }
         let limits = NodeLimits::default();
         let (log, mut shard_logs) = LogWriter::open(Arc::clone(&disk), &limits)?;
@@ -84,6 +88,7 @@ impl StoppedNode {
                 Default::default(),
             )?;
             let log = self.shard_logs.get(&id);
+            log.map_or(Ok(()), |log| shard.recover_actors_from_log(log))?;
             for source in
                 log.iter().flat_map(|log| log.find_blocks(extent.block + 1, block, usize::MAX))
             {

@@ -33,7 +33,19 @@ impl Replica {
     }
 
     pub fn find_oldest_needed_segment(&self) -> Option<u64> {
+        if self.checkpoint.omits_actors {
+            return self.log.find_oldest_needed_segment(BlockNumber(0), &Default::default());
+        }
         self.log.find_oldest_needed_segment(self.checkpoint.block, &self.checkpoint.frontier)
+    }
+
+    pub fn find_checkpoint_omission(&self) -> Option<&'static str> {
+        self.get_open_shard()?.shard.lock_state().ledger.find_checkpoint_omission()
+    }
+
+    pub fn has_migrated_actors(&self) -> bool {
+        let is_repaired = self.get_open_shard().is_some_and(|it| it.actor_repair.is_complete());
+        self.is_removed() || is_repaired && !self.checkpoint.omits_actors
     }
 
     pub fn find_oldest_leased_segment(&self, now: MonotonicTime) -> Option<u64> {
@@ -48,13 +60,15 @@ impl Replica {
         self.log.remove_segments_before(segment);
     }
 
-    /// Loads a checkpoint that a repair has made usable, or replaces a corrupt one from memory.
+    /// Loads a checkpoint that a repair has made usable, or replaces a corrupt or incomplete one from memory.
     pub(super) fn repair_checkpoint(&mut self, context: &mut Context) {
         let Some(open) = self.get_open_shard() else { return };
         let (store, finished_block) = (&open.shard.store, self.get_finished_block());
         if store.is_closed() || store.find_restored_checkpoint_block() > Some(finished_block) {
             self.enter_phase(Phase::Closed(context.now), context);
-        } else if store.has_corrupt_checkpoint() && finished_block > BlockNumber(0) {
+        } else if self.checkpoint.omits_actors
+            || store.has_corrupt_checkpoint() && finished_block > BlockNumber(0)
+        {
             self.request_checkpoint();
         }
     }

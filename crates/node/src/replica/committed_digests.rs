@@ -29,6 +29,8 @@ pub(super) struct CommittedDigests {
     committed: BTreeMap<BlockNumber, Option<ShardDigest>>,
     /// A match at an earlier block would not cover the history that the replica opened with.
     stored_block: BlockNumber,
+    /// The last block whose own state digest lacks the actors of deferred payments.
+    incomplete_block: Option<BlockNumber>,
     matched_block: Option<BlockNumber>,
 }
 
@@ -38,7 +40,17 @@ impl CommittedDigests {
         stored_block: BlockNumber,
     ) -> Self {
         let (own, committed) = (VecDeque::from([digest]), BTreeMap::new());
-        Self { own, first_own_block, committed, stored_block, matched_block: None }
+        let (incomplete_block, matched_block) = (None, None);
+        Self { own, first_own_block, committed, stored_block, incomplete_block, matched_block }
+    }
+
+    /// Must precede the comparison of `block`, which can then reveal a divergence, but never match.
+    pub fn mark_incomplete(&mut self, block: BlockNumber) {
+        self.incomplete_block = Some(block);
+    }
+
+    pub fn is_incomplete(&self, block: BlockNumber) -> bool {
+        Some(block) <= self.incomplete_block
     }
 
     pub fn record_own_digest(
@@ -72,6 +84,9 @@ impl CommittedDigests {
         let Some(committed) = self.committed.remove(&block) else { return Ok(()) };
         #[cfg(feature = "planted-bugs")]
         let committed = committed.filter(|_| !is_planted(PlantedBug::CommittedDigestIsIgnored));
+        if self.is_incomplete(block) && committed.is_none_or(|it| it.effects == own.effects) {
+            return Ok(());
+        }
         if committed.is_some_and(|committed| committed != own) {
             return Err(ShardError::Diverged(block));
         }
@@ -119,6 +134,21 @@ mod tests {
         let result = digests.record_watermark(BLOCK, Some(DIGEST));
         assert!(matches!(result, Err(ShardError::Diverged(BLOCK))));
         assert_eq!(digests.find_matched_block(), None);
+    }
+
+    #[test]
+    fn state_with_lost_actors_neither_matches_nor_hides_another_chain() {
+        for (committed, is_ok) in [
+            (None, true),
+            (Some(DIGEST), true),
+            (Some(ShardDigest { state: 3, ..DIGEST }), true),
+            (Some(ShardDigest { effects: 3, ..DIGEST }), false),
+        ] {
+            let mut digests = CommittedDigests::new((BLOCK, DIGEST), BLOCK);
+            digests.mark_incomplete(BLOCK);
+            assert_eq!(digests.record_watermark(BLOCK, committed).is_ok(), is_ok, "{committed:?}");
+            assert_eq!(digests.find_matched_block(), None);
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ use mergeledger_protocol::peer::{ReplicaMessage, RoundId};
 use mergeledger_storage::{ScrubStep, ShardStore, SnapshotProgress, StorageError};
 use mergeledger_types::{BlockNumber, NodeId, ShardId, StoredOperation};
 
+use super::actor_repair::ActorRepairStep;
 use super::cross_check::report_duplicates;
 use super::membership::list_siblings;
 use super::open_shard::OpenShard;
@@ -45,6 +46,7 @@ pub(crate) enum ReplicaEvent {
     Scrubbed(Result<ScrubStep, StorageError>),
     /// The next request for the siblings, if there is one.
     RepairAdvanced(Result<Option<Vec<u8>>, StorageError>),
+    ActorsRepaired(Result<ActorRepairStep, StorageError>),
     SnapshotAdvanced(SnapshotResult),
     HistoryStored(Result<ShardStore, ShardError>),
     Removed(Result<(), StorageError>),
@@ -195,6 +197,9 @@ impl Replica {
                 if let Some(request) = result? {
                     open.repair.send_request(self.id, request.into(), context);
                 }
+            }
+            (ReplicaEvent::ActorsRepaired(result), Phase::Open(open)) => {
+                open.actor_repair.handle_step(self.id, result?, context)
             }
             (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
                 let (receiver, progress) = result?;

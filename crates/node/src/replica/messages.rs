@@ -63,13 +63,16 @@ impl Replica {
             }
             (ReplicaMessage::SnapshotChunk(chunk), Phase::Open(open)) => {
                 context.snapshot_throttle.record_chunk(chunk.len());
+                open.actor_repair.queue_response(from, &chunk);
                 open.repair.queue_response(from, chunk);
             }
             (ReplicaMessage::SnapshotChunk(chunk), Phase::Receiving(transfer)) => {
                 context.snapshot_throttle.record_chunk(chunk.len());
                 transfer.handle_chunk(from, chunk)
             }
-            (ReplicaMessage::Digest { block, digest }, Phase::Open(open)) => {
+            (ReplicaMessage::Digest { block, digest }, Phase::Open(open))
+                if !open.digests.is_incomplete(block) =>
+            {
                 let own_digest = open.digests.find_own_digest(block);
                 open.sibling_digests.handle_sibling_digest(
                     from,

@@ -3,6 +3,7 @@
 //! A replica that starts or installs a snapshot always takes the same path: it opens its checkpoint,
 //! applies effects up to the watermark, matches the committed digest, and executes from there.
 
+mod actor_repair;
 mod archive_queries;
 mod catch_up;
 mod chain_check;
@@ -407,7 +408,7 @@ impl Replica {
         self.get_open_shard().is_some_and(|open| open.sibling_digests.is_disputed())
     }
 
-    fn has_matched(&self) -> bool {
+    pub fn has_matched(&self) -> bool {
         self.get_open_shard().is_some_and(OpenShard::has_matched)
     }
 
@@ -534,6 +535,10 @@ impl Replica {
             status.sequencer.waiting_for.get_or_insert_with(reason);
         }
         if let Some(open) = self.get_open_shard() {
+            if open.digests.is_incomplete(self.get_finished_block()) {
+                let reason = || format!("the actors of the deferred payments of shard {}", self.id);
+                status.sequencer.waiting_for.get_or_insert_with(reason);
+            }
             status.account_count += open.account_count;
             status.account_table_bytes += open.account_table_bytes;
             status.history_bytes += open.shard.store.get_history_bytes();

@@ -6,6 +6,7 @@ use mergeledger_protocol::client::{Rejection, Response};
 use mergeledger_protocol::status::HotAccount;
 use mergeledger_types::{BlockNumber, NodeId};
 
+use super::actor_repair::ActorRepair;
 use super::archive_queries::ArchiveQueries;
 use super::catch_up::CatchUp;
 use super::chain_check::ChainState;
@@ -43,6 +44,7 @@ pub(super) struct OpenShard {
     pub held_answers: HeldAnswers,
     pub cross_check: CrossCheck,
     pub repair: Repair,
+    pub actor_repair: ActorRepair,
     /// Every block up to this one is finished, and is in the checkpoint or fsynced in the log.
     pub durable_block: BlockNumber,
     /// The newest block that came from the checkpoint or the log, and not from this process's execution.
@@ -56,12 +58,15 @@ pub(super) struct OpenShard {
 
 impl OpenShard {
     pub fn new(shard: Arc<Shard>, checkpoint_block: BlockNumber) -> Self {
-        let (may_have_deferrals, digest) = {
+        let (may_have_deferrals, digest, has_lost_actors) = {
             let ledger = &shard.lock_state().ledger;
-            (ledger.may_have_deferrals(), ledger.compute_digest())
+            (ledger.may_have_deferrals(), ledger.compute_digest(), ledger.has_lost_actors())
         };
         let stored_block = shard.store.get_last_block();
-        let digests = CommittedDigests::new((checkpoint_block, digest), stored_block);
+        let mut digests = CommittedDigests::new((checkpoint_block, digest), stored_block);
+        if has_lost_actors {
+            digests.mark_incomplete(checkpoint_block);
+        }
         let id = shard.id;
         Self {
             has_complete_index: shard.store.is_index_complete(),
@@ -79,6 +84,7 @@ impl OpenShard {
             held_answers: HeldAnswers::default(),
             cross_check: CrossCheck::default(),
             repair: Repair::default(),
+            actor_repair: ActorRepair::default(),
             durable_block: checkpoint_block,
             applied_block: checkpoint_block,
             account_count: 0,
@@ -93,12 +99,17 @@ impl OpenShard {
         context: &mut Context,
     ) -> Result<(), ShardError> {
         let digest = (completed.block, completed.digest);
+        if completed.has_lost_actors {
+            self.digests.mark_incomplete(completed.block);
+        }
         self.digests.record_own_digest(digest, context.feed.watermark)?;
         let retained_count = context.feed.count_blocks(STATE_HISTORY_DURATION);
         self.state_history.record_digest(completed.block, completed.digest.state, retained_count);
         self.execution.handle_block_completed(completed.block, completed.may_have_deferrals);
         self.followers.push_effects(self.shard.id, completed, context);
-        self.sibling_digests.record_own_digest(digest, context);
+        if !completed.has_lost_actors {
+            self.sibling_digests.record_own_digest(digest, context);
+        }
         self.verify_matched_block(context);
         self.cross_check.record_sample(
             completed.block,
@@ -121,7 +132,9 @@ impl OpenShard {
         let feed = &context.feed;
         let digest = (feed.find_committed_digest(self.shard.id))
             .or_else(|| poll.get_result(feed.watermark).find_digest());
-        self.digests.record_watermark(feed.watermark, digest)?;
+        if context.actor_migration.accepts_watermark(feed.watermark, digest.is_some()) {
+            self.digests.record_watermark(feed.watermark, digest)?;
+        }
         self.verify_matched_block(context);
         Ok(())
     }

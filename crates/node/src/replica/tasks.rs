@@ -7,7 +7,7 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, PaymentId, ShardId}
 
 use super::queries::create_query_work;
 use super::shard::Shard;
-use super::shard::{CheckpointExtent, ShardError};
+use super::shard::{ActorSearch, CheckpointExtent, ShardError};
 use super::{Phase, Replica, ReplicaEvent, ReplicaTask, Work};
 use crate::context::Context;
 use crate::exchange::Exchange;
@@ -140,6 +140,7 @@ impl Replica {
     ) -> Option<ReplicaTask> {
         let id = self.id;
         let work: Work = match &mut self.phase {
+            _ if !context.actor_migration.can_use_shard(id, context) => return None,
             Phase::Open(open) => {
                 open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context)?
             }
@@ -172,9 +173,18 @@ impl Replica {
             max_block_count: context.limits.max_pin_block_count,
             max_duration: context.limits.max_pin_duration,
         };
+        let log = context.actor_migration.is_pending.then(|| self.log.clone());
+        let search = ActorSearch {
+            actors: context.feed.config.audit_log.actors.clone(),
+            watermark: context.feed.watermark,
+            committed_digest: context.feed.find_committed_digest(id),
+        };
         move || {
-            let result = Shard::open(&store, reader, (id, shard_count), seed, pin_limits);
-            result.map(|(shard, checkpoint)| (Arc::new(shard), checkpoint))
+            let (shard, checkpoint) =
+                Shard::open(&store, reader, (id, shard_count), seed, pin_limits)?;
+            log.map_or(Ok(()), |log| shard.recover_actors_from_log(&log))?;
+            shard.schedule_actor_search(search);
+            Ok((Arc::new(shard), checkpoint))
         }
     }
 
@@ -190,6 +200,10 @@ impl Replica {
                 flushable_block,
                 context,
             )
+        });
+        let work = work.or_else(|| {
+            let last_block = matched_block?.min(flushable_block);
+            open.actor_repair.create_work(&open.shard, last_block, context)
         })?;
         Some(self.create_task(work))
     }

@@ -13,6 +13,7 @@
 //!
 //! See `journal/history-store.md` for the alternatives and the measurements.
 
+mod actor_repair;
 mod archive;
 mod block;
 mod cache;

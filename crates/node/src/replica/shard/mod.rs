@@ -5,6 +5,7 @@
 
 mod error;
 mod input;
+mod lost_actors;
 mod parents;
 mod pins;
 mod start;
@@ -24,6 +25,7 @@ pub(crate) use self::error::ShardError;
 pub(crate) use self::input::CutSource;
 use self::input::{DecodedEntries, LoadedBlock, decode_entries};
 
+pub(crate) use self::lost_actors::ActorSearch;
 pub(crate) use self::pins::PinLimits;
 use self::pins::Pins;
 pub(crate) use self::start::QueuedBlock;
@@ -47,6 +49,7 @@ pub(crate) struct ShardState {
     staged_layout: BlockLayout,
     /// False until this process has executed a block of the shard.
     has_executed_block: bool,
+    actor_search: Option<ActorSearch>,
 }
 
 /// What a checkpoint covers.
@@ -56,6 +59,8 @@ pub(crate) struct CheckpointExtent {
     pub frontier: Frontier,
     /// Includes the unflushed history in the file, if this process wrote it.
     pub byte_count: u64,
+    /// It has deferred payments and an earlier disk format. So it needs earlier blocks of the log.
+    pub omits_actors: bool,
 }
 
 pub(crate) enum StepResult {
@@ -79,7 +84,8 @@ impl Shard {
                 let frontier = decode_prefix(&mut input)?;
                 let ledger = ShardLedger::decode_checkpoint(id, shard_count, seed, input)?;
                 let byte_count = checkpoint.bytes.len() as u64;
-                (ledger, CheckpointExtent { block: checkpoint.block, frontier, byte_count })
+                let (block, omits_actors) = (checkpoint.block, ledger.has_lost_actors());
+                (ledger, CheckpointExtent { block, frontier, byte_count, omits_actors })
             }
             None => (ShardLedger::new(id, shard_count, seed), CheckpointExtent::default()),
         };
@@ -90,6 +96,7 @@ impl Shard {
             frontier: extent.frontier.clone(),
             staged_layout: BlockLayout::default(),
             has_executed_block: false,
+            actor_search: None,
         };
         Ok((Self { id, seed, state: Mutex::new(state), store, log_reader }, extent))
     }
@@ -207,7 +214,8 @@ impl Shard {
             encoder.encode_page();
         }
         let bytes = encoder.finish_checkpoint();
-        (CheckpointExtent { block, frontier, byte_count: bytes.len() as u64 }, bytes)
+        let byte_count = bytes.len() as u64;
+        (CheckpointExtent { block, frontier, byte_count, omits_actors: false }, bytes)
     }
 
     fn complete_block(
@@ -236,6 +244,7 @@ impl Shard {
         self.store.append_block(decided);
         layout.ranges.iter().for_each(|range| state.frontier.consume_range(range));
         state.pins.expire_pins(&mut state.ledger, now);
+        state.run_due_actor_search();
         CompletedBlock {
             block,
             leg_count,
@@ -248,6 +257,7 @@ impl Shard {
             may_have_deferrals,
             expiry_delay,
             digest: state.ledger.compute_digest(),
+            has_lost_actors: state.ledger.has_lost_actors(),
             statistics,
             account_count: state.ledger.get_account_count(),
             account_table_bytes: state.ledger.get_memory_bytes(),

@@ -1,0 +1,127 @@
+//! The actors of deferred payments in checkpoints of disk formats 3 and 4. See history-1.
+
+use mergeledger_executor::{HashSeed, ShardLedger};
+use mergeledger_protocol::digest::ShardDigest;
+use mergeledger_types::*;
+
+use crate::operations::*;
+use crate::row::Row;
+
+const HOLD: PaymentId = PaymentId(1);
+/// The bytes of the queue's actors in a checkpoint.
+const DEFERRED_ACTORS: [u8; 5] = [2, 2, 2, 3, 3];
+
+struct Fixture {
+    row: Row,
+    actors: Actors,
+    /// Of the last two blocks, which have deferred the captures of actors 2 and 3.
+    inputs: [OperationTable; 2],
+}
+
+impl Fixture {
+    /// Each capture takes the whole hold for a missing payee, so a block refuses one and defers the others.
+    fn new() -> Self {
+        let mut row = Row::with_balances(1, &[2000]);
+        let hold = Hold::new(AccountId(0), 600, ASSET, Expiry::AfterSeconds(60));
+        row.execute_block(&[Operation { id: HOLD, body: Body::Hold(hold) }]);
+        row.actor = ActorId(3);
+        let actors = row.build_inputs(&[]).remove(0).actors;
+        let inputs = [(2, 0..5), (3, 5..7)].map(|(actor, keys)| {
+            let create_action =
+                |key| SettlementAction::create_capture(AccountId(9 + key as u64), None);
+            let create_capture = |key| Settlement::new(HOLD, PaymentId(key), create_action(key));
+            let captures = Vec::from_iter(keys.map(|key| create_capture(key).into_operation()));
+            row.actor = ActorId(actor);
+            let input = row.build_inputs(&captures).remove(0).operations;
+            row.execute_block(&captures);
+            input
+        });
+        assert_eq!(row.ledgers[0].get_deferred_count(), 5);
+        Self { row, actors, inputs }
+    }
+
+    fn get_digest(&self) -> ShardDigest {
+        self.row.ledgers[0].compute_digest()
+    }
+
+    /// Opens the checkpoint as release 0.5.0 would have written it.
+    fn open_released_checkpoint(&self) -> ShardLedger {
+        let mut bytes = self.row.ledgers[0].encode_checkpoint();
+        let offset = bytes.windows(5).position(|it| it == DEFERRED_ACTORS).unwrap();
+        bytes.drain(offset..offset + 5);
+        bytes[0] &= !(1 << 5);
+        let ledger = decode_checkpoint(&bytes);
+        assert!(ledger.has_lost_actors() && ledger.compute_digest() != self.get_digest());
+        ledger
+    }
+
+    fn find_input(&self, block: BlockNumber) -> Option<OperationTable> {
+        self.inputs.get((block.0 + 1 - self.row.get_block().0) as usize).cloned()
+    }
+
+    fn assert_recovery_is_exact(&self, ledger: &ShardLedger) {
+        assert!(!ledger.has_lost_actors());
+        assert_eq!(ledger.encode_checkpoint(), self.row.ledgers[0].encode_checkpoint());
+    }
+}
+
+fn decode_checkpoint(bytes: &[u8]) -> ShardLedger {
+    ShardLedger::decode_checkpoint(ShardId(0), ShardCount(1), HashSeed(2), bytes).unwrap()
+}
+
+#[test]
+fn checkpoint_keeps_the_actors_of_deferred_payments() {
+    let fixture = Fixture::new();
+    let ledger = decode_checkpoint(&fixture.row.ledgers[0].encode_checkpoint());
+    assert_eq!((ledger.has_lost_actors(), ledger.compute_digest()), (false, fixture.get_digest()));
+    assert_eq!(fixture.row.ledgers[0].find_checkpoint_omission(), None);
+}
+
+#[test]
+fn lost_actors_are_taken_from_the_blocks_that_deferred_the_payments() {
+    let fixture = Fixture::new();
+    let mut ledger = fixture.open_released_checkpoint();
+    ledger.recover_actors_from_inputs(|block| fixture.find_input(block));
+    fixture.assert_recovery_is_exact(&ledger);
+}
+
+#[test]
+fn committed_digest_determines_the_actors_that_the_log_lacks() {
+    let fixture = Fixture::new();
+    for logged_block in [None, Some(fixture.row.get_block())] {
+        let mut ledger = fixture.open_released_checkpoint();
+        ledger.recover_actors_from_inputs(|block| {
+            fixture.find_input(block).filter(|_| Some(block) == logged_block)
+        });
+        ledger.recover_actors_from_list(&fixture.actors);
+        assert!(ledger.has_lost_actors());
+        ledger.recover_actors_from_digest(&fixture.actors, fixture.get_digest());
+        fixture.assert_recovery_is_exact(&ledger);
+    }
+}
+
+#[test]
+fn id_with_two_senders_in_one_block_stays_lost() {
+    let fixture = Fixture::new();
+    let mut ledger = fixture.open_released_checkpoint();
+    ledger.recover_actors_from_inputs(|block| {
+        let input = fixture.find_input(block)?;
+        let repeats = input.iter_operations().map(|operation| (operation, ActorId(1)));
+        Some(OperationTable::from_entries(repeats.chain(input.iter_entries())))
+    });
+    assert!(ledger.has_lost_actors());
+}
+
+#[test]
+#[should_panic(expected = "lacks its actor")]
+fn state_that_no_actors_make_equal_executes_no_block() {
+    let mut fixture = Fixture::new();
+    let mut ledger = fixture.open_released_checkpoint();
+    let digest = fixture.get_digest();
+    ledger.recover_actors_from_digest(
+        &fixture.actors,
+        ShardDigest { state: !digest.state, ..digest },
+    );
+    fixture.row.ledgers[0] = ledger;
+    fixture.row.execute_block(&[]);
+}
