@@ -30,15 +30,14 @@ async fn directory_that_has_really_diverged_stays_refused() {
     for node in [NodeId(2), NodeId(3)] {
         cluster.start_node(node);
     }
-    check_outcomes(&cluster).await;
     for _ in 0..2 {
         let process = cluster.start_node(NodeId(1));
         let status = poll_until_some(|| process.try_wait().unwrap()).expect("node 1 keeps running");
         let log = cluster.read_text("node-1.log");
         assert!(!status.success() && log.contains("disagrees with the majority"), "{log}");
         assert!(!has_removed_mark(&cluster, NodeId(1)));
+        check_outcomes(&cluster).await;
     }
-    check_outcomes(&cluster).await;
 }
 
 /// Node 1 has stored blocks without actors, and the others have rejected its archive object.

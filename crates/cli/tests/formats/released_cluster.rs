@@ -51,7 +51,7 @@ impl ReleasedCluster {
         }
         let admin = Principal::Client { name: "admin".into(), role: Role::Admin };
         let credentials = authority.issue_credentials(&admin).unwrap();
-        let seed_addresses = vec![genesis.nodes[0].address.clone()];
+        let seed_addresses = genesis.nodes.iter().map(|node| node.address.clone()).collect();
         let profile = Profile { lineage: None, region: None, seed_addresses, credentials };
         profile.save(cluster.get_path("admin.toml")).unwrap();
         cluster
