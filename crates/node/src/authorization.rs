@@ -127,6 +127,7 @@ pub(crate) fn check_request(request: &Request, scope: &Scope) -> Result<(), Deni
             | Query::ScanAccounts { .. } => scope.check_action(Action::Read),
             Query::Summarize | Query::HashHistory { .. } => scope.check_all_accounts(),
         },
+        Request::ReadLegacySettlements { .. } => scope.check_action(Action::Read),
         Request::GetTrace(_) | Request::GetAuditLog { .. } => scope.check_all_accounts(),
         Request::Administer(_)
         | Request::AdministerAt { .. }
@@ -225,6 +226,7 @@ mod tests {
             (Request::GetCurrentBlock, NOTHING),
             (Request::GetConfig, NOTHING),
             (Request::GetStatus, NOTHING),
+            (Request::ReadLegacySettlements { payments: Vec::new(), block: BLOCK }, READ),
             (Request::GetTrace(BLOCK), READ_ALL),
             (Request::GetAuditLog { first_index: 0, min_version: 0 }, READ_ALL),
             (Request::Administer(AdminCommand::Seal), ADMIN),

@@ -8,7 +8,9 @@ use mergeledger_protocol::archive::{LedgerEnd, LedgerState};
 use mergeledger_protocol::audit_log::MAX_AUDIT_PAGE_SIZE;
 use mergeledger_protocol::backup::BackupStatus;
 use mergeledger_protocol::batch::BatchSummary;
-use mergeledger_protocol::client::{Rejection, Request, RequestFrame, Response};
+use mergeledger_protocol::client::{
+    MAX_SETTLEMENT_READ_ID_COUNT, Rejection, Request, RequestFrame, Response,
+};
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_protocol::rules::{MAX_DEFERRAL_COUNT, RulesVersion};
 use mergeledger_sequencer::{CommandRequest, Sequencer};
@@ -19,7 +21,9 @@ use crate::authorization::{Authorizer, check_request, redact_config};
 use crate::backup::Restore;
 use crate::context::Context;
 use crate::control::ControlRequests;
-use crate::ingest::{BatchPart, Credits, LegacyRead, LoadMeter, Submission, Submitter};
+use crate::ingest::{
+    BatchPart, Credits, LegacyRead, LegacySource, LoadMeter, Submission, Submitter,
+};
 use crate::outgoing::{ConnectionId, ReplyAddress};
 use crate::replica::{PendingQuery, Replica};
 use crate::replica_set::ReplicaSet;
@@ -260,6 +264,23 @@ impl RequestHandler {
                 };
                 let replica = find_active_replica(roles.replicas, shard)?;
                 replica.handle_query(query, &mut self.inline_cost_sum, context)?;
+            }
+            Request::ReadLegacySettlements { payments, block } => {
+                *unmetered_count += 1;
+                if !(1..=MAX_SETTLEMENT_READ_ID_COUNT).contains(&payments.len()) {
+                    return Err(Rejection::Invalid(format!(
+                        "payments must have 1 to {MAX_SETTLEMENT_READ_ID_COUNT} IDs, got {}",
+                        payments.len()
+                    )));
+                }
+                // A read of a future block would hold the reader's permits until its timeout.
+                if block > context.feed.last_block {
+                    return Err(Rejection::Unavailable);
+                }
+                context.feed.config.check_min_block(block).map_err(Rejection::BlocksLost)?;
+                let end_block = context.feed.config.find_legacy_end_block();
+                let source = LegacySource::List { address, payments, scope: Arc::clone(scope) };
+                self.legacy_reads.push(LegacyRead { block, end_block, source });
             }
             Request::Submit { shard, batch } => {
                 self.accept_batch(address, submitter, shard, batch, roles.replicas, context)?;

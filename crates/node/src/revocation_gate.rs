@@ -81,7 +81,10 @@ impl RevocationGate {
                 || (self.first_poll_time)
                     .is_some_and(|time| context.has_elapsed(time, MAX_STARTUP_DELAY))),
             _ if !context.feed.is_registered() => Err(Rejection::Unavailable),
-            Request::Query { .. } | Request::Submit { .. } | Request::GetAuditLog { .. } => {
+            Request::Query { .. }
+            | Request::Submit { .. }
+            | Request::GetAuditLog { .. }
+            | Request::ReadLegacySettlements { .. } => {
                 let is_confirmed = renew_lease(*arrival_time, sequencer, context);
                 let timeout = context.limits.sequencer.request_timeout;
                 // Like a batch in the intake, a held one outlasts an election.

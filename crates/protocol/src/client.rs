@@ -98,6 +98,12 @@ pub enum Request {
         first_index: u64,
         min_version: u64,
     },
+    /// Asks any node for the settlements that releases 0.3.0 and 0.4.0 stored for up to
+    /// [`MAX_SETTLEMENT_READ_ID_COUNT`] payments, through `block` at least.
+    ReadLegacySettlements {
+        payments: Vec<PaymentId>,
+        block: BlockNumber,
+    },
 }
 
 /// A replica that has not finished the named block waits for it, or answers `Unavailable`.
@@ -178,6 +184,11 @@ pub enum Response {
     AuditLog(#[serde(with = "crate::extensible")] Vec<AuditEvent>),
     /// Ends a read whose minimum block the replica lacks. These siblings have it, the nearest first.
     Redirect(Vec<NodeId>),
+    /// Precedes the outcomes of the operations that repeat a settlement of release 0.3.0 or 0.4.0, and
+    /// has the IDs under which those are stored.
+    LegacyIds(Vec<(u32, PaymentId)>),
+    /// For a non-empty prefix of the request's payments.
+    LegacySettlements(Vec<Option<PaymentSettlements>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,10 @@ impl Response {
                 crate::encode(self).len()
             }
             Self::ArchiveRead { indices, .. } => 2 * indices.len(),
+            Self::LegacyIds(ids) => 24 * ids.len(),
+            Self::LegacySettlements(lists) => {
+                lists.iter().flatten().map(|it| 256 * (1 + it.settlements.len())).sum()
+            }
             Self::Trace(traces) => 64 * traces.len(),
             Self::CurrentBlock(_)
             | Self::Administered

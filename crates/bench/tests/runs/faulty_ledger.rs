@@ -61,7 +61,9 @@ impl FaultyLedger {
             Request::GetTrace(_) => Response::Trace(Vec::new()),
             Request::GetAuditLog { .. } => Response::AuditLog(Vec::new()),
             Request::Ping => Response::Pong,
-            Request::PermitFounding | Request::Restore(_) => Response::Administered,
+            Request::PermitFounding
+            | Request::ReadLegacySettlements { .. }
+            | Request::Restore(_) => Response::Administered,
             Request::Submit { batch, .. } => {
                 decode_batch(&mut &batch[..], &mut self.operations).unwrap();
                 return self.batches.push((self.operations.len(), reply));

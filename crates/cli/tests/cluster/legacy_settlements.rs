@@ -132,6 +132,12 @@ fn assert_scoped_certificates_keep_old_keys(cluster: &TestCluster) {
         assert!(text.contains("exceeds_payment"), "{text}");
     }
     assert_eq!(cluster.run_json("account get 15")["balance"], balance);
+    let list = cluster.run_json("--profile reader.toml payment settlements market");
+    assert_eq!(
+        [&list["legs"], &list["settlements"]].map(|it| it.as_array().unwrap().len()),
+        [1, 1]
+    );
+    assert_eq!(list["legs"][0]["remainder"], "900");
     cluster.run_json("--profile writer.toml payment refund market --key last --leg 4:900");
 }
 

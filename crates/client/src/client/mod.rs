@@ -199,7 +199,7 @@ impl Client {
         }
     }
 
-    async fn send_request(&self, request: Request) -> Result<Response, ClientError> {
+    pub(crate) async fn send_request(&self, request: Request) -> Result<Response, ClientError> {
         self.await_response(|core, now| core.send_request(now, request)).await
     }
 

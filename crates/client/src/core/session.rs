@@ -122,14 +122,10 @@ impl Session {
                 dispatcher.fail_task(id, ClientError::UnexpectedResponse)
             }
             Response::Redirect(nodes) => dispatcher.redirect_task(now, id, &nodes),
-            Response::Answer {
-                answer: mergeledger_protocol::client::Answer::Payments(records),
-                ..
-            } if matches!(tracked.task.owner, Owner::Batch { .. }) => {
-                let Owner::Batch { origins, .. } = &tracked.task.owner else { return };
-                let ids =
-                    (0..).zip(records).filter_map(|(index, it)| Some((index, it?.operation.id)));
-                self.submissions.record_legacy_ids(origins, &Vec::from_iter(ids));
+            Response::LegacyIds(ids) => {
+                if let Owner::Batch { origins, .. } = &tracked.task.owner {
+                    self.submissions.record_legacy_ids(origins, &ids);
+                }
             }
             Response::Executed { .. } | Response::Resolved { .. } | Response::Replayed { .. } => {
                 self.handle_outcomes(now, dispatcher, node, id, attempt_number, &response)

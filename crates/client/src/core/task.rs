@@ -262,10 +262,13 @@ impl Task {
                 Request::Submit { .. } | Request::Query { .. },
                 Response::ArchiveRead { indices, .. },
             ) => indices.iter().all(|&index| self.has_operation(index)),
+            (Request::Submit { .. }, Response::LegacyIds(ids)) => {
+                ids.iter().all(|entry| self.has_operation(entry.0))
+            }
             (
-                Request::Submit { .. },
-                Response::Answer { answer: Answer::Payments(records), .. },
-            ) => records.len() <= self.get_item_count(),
+                Request::ReadLegacySettlements { payments, .. },
+                Response::LegacySettlements(lists),
+            ) => (1..=payments.len()).contains(&lists.len()),
             (Request::Query { .. }, Response::Redirect(_))
             | (Request::GetCurrentBlock, Response::CurrentBlock(_))
             | (Request::GetConfig, Response::Config(_))

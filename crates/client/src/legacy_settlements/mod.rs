@@ -11,7 +11,9 @@ mod tests;
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use mergeledger_protocol::client::{Answer, BlockSelector, MAX_READ_KEY_COUNT, Query};
+use mergeledger_protocol::client::{
+    Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request, Response,
+};
 use mergeledger_types::{
     BlockNumber, LegacyAnswer, LegacyQuery, PaymentId, PaymentSettlements, StoredOperation,
 };
@@ -81,11 +83,10 @@ impl Client {
             // A payment can be newer than the minimum block of its read.
             let payment_blocks = pending.iter().map(|it| it.payment.outcome.get_block());
             let block = self.find_unskipped_block(payment_blocks.fold(block, BlockNumber::max));
-            let payments: Vec<_> = payments;
-            let end_block = self.get_cached_config().find_legacy_end_block();
-            let lists =
-                list_settlements(&ClusterHistory { client: self, block, end_block }, &payments)
-                    .await?;
+            let request = Request::ReadLegacySettlements { payments, block };
+            let Response::LegacySettlements(lists) = self.send_request(request).await? else {
+                return Err(ClientError::UnexpectedResponse);
+            };
             for (payment, list) in pending.drain(..lists.len()).zip(lists) {
                 let list = list.ok_or(ClientError::UnexpectedResponse)?;
                 if let (Some(state), Some(legacy_state)) = (&mut payment.state, &list.state) {

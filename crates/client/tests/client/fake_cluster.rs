@@ -231,6 +231,7 @@ impl FakeCluster {
             | Request::Restore(_)
             | Request::PermitFounding
             | Request::GetAuditLog { .. }
+            | Request::ReadLegacySettlements { .. }
             | Request::GetTrace(_) => {
                 Response::Rejected(Rejection::Invalid("unsupported command".into()))
             }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use mergeledger_protocol::client::{Answer, OperationResult, Rejection, Response};
+use mergeledger_protocol::client::{OperationResult, Rejection, Response};
 use mergeledger_types::{
     BlockNumber, LegacyAnswer, LegacyCheck, LegacyQuery, PaymentId, Refusal, RefusalReason, Scope,
 };
@@ -27,8 +27,11 @@ pub struct LegacyRead {
 pub(crate) enum LegacySource {
     /// Has only settlements, and is checked through the read's block.
     Batch(BatchPart),
-    #[expect(dead_code, reason = "no request asks for lists yet")]
-    List { address: ReplyAddress, payments: Vec<PaymentId>, scope: Arc<Scope> },
+    List {
+        address: ReplyAddress,
+        payments: Vec<PaymentId>,
+        scope: Arc<Scope>,
+    },
 }
 
 impl LegacyRead {
@@ -72,8 +75,7 @@ impl LegacyRead {
             }
             (LegacySource::List { address, scope, .. }, Ok(LegacyAnswer::Lists(lists))) => {
                 let lists = lists.into_iter().map(|list| scope.filter_settlements(list?)).collect();
-                let (block, answer) = (self.block, Answer::Settlements(lists));
-                context.outgoing.send_response(address, Response::Answer { block, answer });
+                context.outgoing.send_response(address, Response::LegacySettlements(lists));
             }
             _ => unreachable!("the answer is of another kind of query"),
         }
@@ -119,17 +121,7 @@ fn apply_checks(
         return Some(part);
     }
     if !stored_ids.is_empty() {
-        // Only the IDs matter, each at its index in the client's batch.
-        let mut records = vec![None; part.get_client_index(results.len() as u32 - 1) as usize + 1];
-        for (index, id) in stored_ids {
-            let operation =
-                mergeledger_types::Operation { id, body: mergeledger_types::Body::Cancel };
-            let outcome = mergeledger_types::Outcome::new(block, None);
-            records[index as usize] =
-                Some(mergeledger_types::StoredOperation::new(operation, outcome));
-        }
-        let answer = Answer::Payments(records);
-        context.outgoing.send_response(part.address, Response::Answer { block, answer });
+        context.outgoing.send_response(part.address, Response::LegacyIds(stored_ids));
     }
     part.send_results(block, 0..results.len() as u32, &results, context);
     (!new_indices.is_empty()).then(|| part.select_operations(&operations, 0, &new_indices))

@@ -24,6 +24,7 @@ pub(crate) use credits::Credits;
 pub(crate) use id_check::{IdCheckResult, LookupScope, check_ids};
 pub(crate) use intake::{ColdJobUsage, Intake};
 pub use legacy_read::LegacyRead;
+pub(crate) use legacy_read::LegacySource;
 pub(crate) use load_meter::LoadMeter;
 pub(crate) use parent_search::{ParentSource, may_have_legacy_settlements};
 pub(crate) use replies::{AgreedDecisions, Replies, accept_all_decisions};
