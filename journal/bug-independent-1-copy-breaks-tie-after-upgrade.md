@@ -24,3 +24,9 @@ Beside two siblings that differ it waits for an operator, where its own older bl
 If no replica reaches the watermark by itself, their logs complete each other unverified. That needs a gap on every replica.
 
 **Tests.** `emptied_node_does_not_confirm_its_source_after_an_upgrade` failed before the fix. `digest_needs_a_majority_or_every_answer_without_a_difference` has the rule.
+
+**The remainder has no complete fix.** If every replica has a gap below that watermark, no digest of it exists: the sequencer has none, and no replica can compute one. Each copied block must continue the hash chain of the block before it,
+so a foreign log wins only if it supplies the last blocks before the watermark. If it is the only log that has them, nothing is left to compare them with, and refusing them would also halt every ledger whose logs are all correct.
+If a sibling has those blocks beyond its gap, a comparison could halt the shard instead. That is not built: it needs three damaged logs and a foreign one at the same first start.
+
+Since 0.6.0, a node that is [declared lost](bug-migration-7-lagging-replica-halts-upgrade.md) counts like an empty one.

@@ -37,7 +37,7 @@ So the converter tracks the lock while the log is replayed.
 In a cluster with many more nodes than voters, neither release could have started. So those nodes of a restored ledger first wait until any node accepts protocol 5.
 A former voter's log can end inside a replay that has finished since. It is discarded, as on a node that never voted.
 
-What remains: a voter that missed the whole lock, or a node on an empty directory, listens, and so releases the waiting nodes. The manual therefore has the operator check for the lock first.
+A voter that missed the whole lock, or a node on an empty directory, released the waiting nodes. [0.6.0 waits for a majority of the voters](bug-migration-8-locked-ledger-starts-with-no-release.md).
 
 ## Fixtures
 

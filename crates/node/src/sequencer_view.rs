@@ -29,6 +29,8 @@ pub(crate) struct SequencerView {
     pub watermark_time: MonotonicTime,
     report_loss_time: Option<MonotonicTime>,
     pub last_block: BlockNumber,
+    /// Declared lost, and not registered since.
+    pub lost_nodes: BTreeSet<NodeId>,
     /// The newest block that the watermark had passed before its cut arrived.
     pub omitted_block: BlockNumber,
     /// With their arrival times.
@@ -53,6 +55,7 @@ impl SequencerView {
             watermark_time: MonotonicTime::default(),
             report_loss_time: None,
             last_block: BlockNumber(0),
+            lost_nodes: BTreeSet::new(),
             omitted_block: BlockNumber(0),
             cuts: BTreeMap::new(),
             idle_blocks: BTreeSet::new(),
@@ -77,6 +80,7 @@ impl SequencerView {
         self.config = Arc::clone(&update.config);
         self.archive = Arc::clone(&update.archive);
         self.routes = Arc::clone(&update.routes);
+        self.lost_nodes.clone_from(&update.lost_nodes);
         self.watermark_digests = Arc::clone(&update.watermark_digests);
         if update.watermark > self.watermark {
             (self.watermark, self.watermark_time) = (update.watermark, now);

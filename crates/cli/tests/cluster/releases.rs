@@ -160,3 +160,24 @@ fn emptied_node_does_not_confirm_its_source_after_an_upgrade() {
     assert!(text.contains("insufficient_funds"), "{text}");
     cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
 }
+
+/// Node 1 keeps only its sequencer's files, so it must copy the last blocks of 0.4.0 from node 2.
+#[test]
+fn node_that_is_declared_lost_does_not_delay_a_copy_after_an_upgrade() {
+    let _port_lock = lock_fixture_ports(9770);
+    let cluster = extract_fixture("diverged-cluster-0.4.0.tar.xz");
+    for entry in cluster.get_directory().join("node-1/data").read_dir().unwrap() {
+        let entry = entry.unwrap();
+        if entry.file_name().to_str().unwrap().starts_with("log-") {
+            std::fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let mut nodes = start_nodes(&cluster, &[]);
+    drop(nodes.pop());
+    wait_until("node 3 is declared lost", || {
+        cluster.run_command("node declare-lost 3").status.success()
+    });
+    let text = cluster.run_text("--timeout 60s burn --from 7 --amount 101 --asset 1", 3);
+    assert!(text.contains("insufficient_funds"), "{text}");
+    cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
+}

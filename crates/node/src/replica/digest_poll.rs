@@ -52,7 +52,14 @@ impl DigestPoll {
         }
         let mut siblings = config.get_placement(shard).replicas.clone();
         siblings.retain(|&node| node != context.node);
-        let answers = siblings.iter().filter_map(|node| self.answers.get(node).copied());
+        // A node that is declared lost counts like one that has answered from an empty directory.
+        let answers = siblings.iter().filter_map(|node| {
+            self.answers.get(node).copied().or(context
+                .feed
+                .lost_nodes
+                .contains(node)
+                .then_some(None))
+        });
         self.result =
             evaluate_answers(&Vec::from_iter(answers), siblings.len(), config.get_quorum_size());
         let timeout = context.limits.retransmit_timeout;
@@ -118,5 +125,13 @@ mod tests {
             let result = evaluate_answers(answers, row_count - 1, row_count / 2 + 1);
             assert_eq!(result, expected, "row_count={row_count}, answers={answers:?}");
         }
+    }
+
+    /// See `journal/bug-migration-7-lagging-replica-halts-upgrade.md`.
+    #[test]
+    #[should_panic(expected = "a silent sibling halts the shard")]
+    fn known_bug_lagging_replica_copies_beside_a_silent_sibling() {
+        let result = evaluate_answers(&[Some(CORRECT)], 2, 2);
+        assert_eq!(result, Agreed(CORRECT), "a silent sibling halts the shard");
     }
 }
