@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// A payment that is undecided after this many deferrals is refused as `contended`.
 pub const MAX_DEFERRAL_COUNT: u8 = 4;
 
-/// Fixes a block's messages, outcomes and effects. It rises once every node supports the next one.
+/// Fixes a block's messages, outcomes and effects. A release cuts every block under its newest one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RulesVersion(pub u16);
 
@@ -31,6 +31,9 @@ impl RulesVersion {
         if self.0 == Self::FIRST.0 { 4 } else { 2 }
     }
 }
+
+// The leader activates `LATEST` without asking the nodes, so the handshake must exclude those that lack it.
+const _: () = assert!(*crate::PROTOCOL_VERSIONS.peer.start() >= RulesVersion::LATEST.0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RulesActivation {

@@ -7,6 +7,7 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::backup::{Origin, OriginDetails};
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::cut::Cut;
+use mergeledger_protocol::rules::{RulesActivation, RulesVersion};
 use mergeledger_storage::{Disk, StorageError};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 
@@ -31,8 +32,11 @@ impl FoundingPermit {
         self.origin.map_or(0, |origin| origin.plan_hash)
     }
 
-    /// Turns the genesis state into the first state of the ledger.
-    pub(crate) fn initialize_state(&self, state: &mut State) {
+    /// Turns the genesis state into the first state of the ledger. `version` replaces the rules of the
+    /// genesis, which an earlier release may have written.
+    pub(crate) fn initialize_state(&self, state: &mut State, version: RulesVersion) {
+        let first_block = BlockNumber(0);
+        Arc::make_mut(&mut state.config).rules = vec![RulesActivation { version, first_block }];
         let Some(origin) = self.origin else { return };
         (state.last_block, state.watermark) = (origin.base_block, origin.base_block);
         state.last_timestamp_micros = origin.timestamp_micros;

@@ -182,7 +182,6 @@ pub(crate) fn create_messages() -> Vec<Message> {
             retired_member: Some((BALLOT, MemberId(6))),
             is_disk_stalled: true,
         },
-        details: ReportDetails { max_rules_version: RulesVersion(2) },
     };
     let probe = ProbeId { boot_nonce: 7, send_time: Duration::from_millis(1500) };
     let promise = Promise {

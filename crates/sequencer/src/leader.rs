@@ -241,6 +241,7 @@ impl Leader {
         let committed = member.get_applied_state().expect("a leader has a state");
         let has_attempted_head = self.heads.poll_attempts(context, committed);
         self.propose_head_entries(false);
+        self.propose_newest_rules(context);
         if has_attempted_head
             && self.owns_lineage()
             && let Some(entry) = self.cuts.poll_cut(
@@ -284,6 +285,21 @@ impl Leader {
         }
     }
 
+    /// Precedes each cut. Every node that can connect supports these rules, whichever nodes are down.
+    fn propose_newest_rules(&mut self, context: &Context) {
+        let version = context.limits.max_rules_version;
+        #[cfg(feature = "planted-bugs")]
+        if context.limits.rules_wait_for_every_node
+            && self.reports.iter_reports().count() < self.state.config.nodes.len()
+        {
+            return;
+        }
+        if version > self.state.config.get_rules_version(self.state.last_block + 1) {
+            tracing::info!(version = version.0, "activating newer rules");
+            self.propose_entry(Entry::RaiseRulesVersion(version));
+        }
+    }
+
     /// Follows each cut. With early cuts, only the first one of a window updates the load and the routes.
     fn update_controllers(&mut self, context: &Context) {
         let State { config, last_block, last_timestamp_micros, .. } = &self.state;
@@ -320,13 +336,6 @@ impl Leader {
         let promised = self.reports.iter_reports().map(|report| report.voter.promised_ballot).max();
         if let Some(ballot) = promised.filter(|&ballot| ballot > self.state.ballot_floor) {
             self.propose_entry(Entry::RaiseBallotFloor(ballot));
-        }
-        let rules_version = self.state.config.get_rules_version(self.state.last_block + 1);
-        if let Some(version) = self.reports.find_common_rules_version()
-            && version > rules_version
-        {
-            tracing::info!(version = version.0, "every node supports newer rules; activating them");
-            self.propose_entry(Entry::RaiseRulesVersion(version));
         }
         if self.owns_lineage() {
             for entry in self.placement.plan_entries(context, &self.state, &self.reports) {

@@ -12,7 +12,7 @@ const MAX_MESSAGING_CORE_COUNT: usize = 8;
 /// The default values are those of the product. Simulations use smaller ones.
 #[derive(Clone, Debug)]
 pub struct SequencerLimits {
-    /// The newest rules that this node can execute.
+    /// The newest rules that this node can execute. As the leader, it cuts no block under earlier ones.
     pub max_rules_version: RulesVersion,
     /// The cost per second that a node accepts until the leader has measured the cluster.
     pub initial_admission_limit: u64,
@@ -70,6 +70,10 @@ pub struct SequencerLimits {
     /// simulation detects it. See `journal/heads-and-seals.md`.
     #[cfg(feature = "planted-bugs")]
     pub leader_accepts_any_head: bool,
+    /// A planted bug: newer rules wait until every node has reported. Turn it on only to show that a
+    /// simulation detects it. See `journal/bug-rules-3-count-limit-under-old-rules-ends-ledger.md`.
+    #[cfg(feature = "planted-bugs")]
+    pub rules_wait_for_every_node: bool,
 }
 
 impl Default for SequencerLimits {
@@ -102,6 +106,8 @@ impl Default for SequencerLimits {
             restarted_voter_votes_at_once: false,
             #[cfg(feature = "planted-bugs")]
             leader_accepts_any_head: false,
+            #[cfg(feature = "planted-bugs")]
+            rules_wait_for_every_node: false,
         }
     }
 }

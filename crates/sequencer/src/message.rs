@@ -1,7 +1,7 @@
 //! Messages between the sequencers of different nodes. Each may be lost, duplicated or reordered.
 //!
 //! They are encoded by name, so a new field needs only `#[serde(default)]`. Those of every block
-//! are encoded by position, around entries, snapshots, routes and details that are encoded by name.
+//! are encoded by position, around entries, snapshots and routes that are encoded by name.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +14,6 @@ use mergeledger_protocol::{
     flow::{ClusterLoad, LoadReport},
     positional,
     routes::Routes,
-    rules::RulesVersion,
 };
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
 use serde::{Deserialize, Serialize};
@@ -190,14 +189,6 @@ pub(crate) struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     pub load: LoadReport,
     pub voter: VoterStatus,
-    #[serde(with = "extensible")]
-    pub details: ReportDetails,
-}
-
-/// The part of a report that is encoded by name, so that a later release can add a field.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ReportDetails {
-    pub max_rules_version: RulesVersion,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

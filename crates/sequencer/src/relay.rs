@@ -101,10 +101,8 @@ fn compute_time_to_cut(
 
 #[cfg(test)]
 mod tests {
-    use mergeledger_protocol::rules::RulesVersion;
 
     use super::*;
-    use crate::message::ReportDetails;
     use crate::{fixtures::create_feed, message::RequestId};
 
     /// Node 1 relays for 2, 3 and 4, of which 3 is overdue. The next cut is at 200 ms.
@@ -128,7 +126,6 @@ mod tests {
                     replicas: Vec::new(),
                     load: Default::default(),
                     voter: Default::default(),
-                    details: ReportDetails { max_rules_version: RulesVersion::LATEST },
                 });
             }
             relay.forward_due_reports(&mut context, NodeId(9), interval);

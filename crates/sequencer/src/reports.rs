@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use mergeledger_protocol::early_cuts::EarlyBlockCounter;
-use mergeledger_protocol::{cut::ReplicaReport, flow::LoadReport, rules::RulesVersion};
+use mergeledger_protocol::{cut::ReplicaReport, flow::LoadReport};
 use mergeledger_types::{MonotonicTime, NodeId};
 
 use crate::{context::Context, membership::Member, message::NodeReport, state::State};
@@ -81,14 +81,6 @@ impl ReportTable {
 
     pub fn iter_reports(&self) -> impl Iterator<Item = &NodeReport> {
         self.nodes.values().filter_map(|health| health.report.as_ref())
-    }
-
-    /// Returns the newest rules that every node's current process supports, once all have reported.
-    pub fn find_common_rules_version(&self) -> Option<RulesVersion> {
-        self.nodes
-            .values()
-            .map(|health| Some(health.report.as_ref()?.details.max_rules_version))
-            .min()?
     }
 
     /// Yields the replica reports of the current epochs.

@@ -10,7 +10,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
 
 use crate::SequencerOutput;
 use crate::context::Context;
-use crate::message::{CommandRequest, Message, NodeReport, ReportDetails, RequestId, VoterStatus};
+use crate::message::{CommandRequest, Message, NodeReport, RequestId, VoterStatus};
 use crate::revocations::Revocations;
 use crate::router::Router;
 use crate::state::State;
@@ -102,7 +102,6 @@ impl Reporter {
                 replicas: self.replicas.clone(),
                 load: self.load,
                 voter,
-                details: ReportDetails { max_rules_version: context.limits.max_rules_version },
             };
             router.send_report(context, report);
         }

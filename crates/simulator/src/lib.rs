@@ -33,6 +33,7 @@ mod scheduler;
 mod settlement_workload;
 mod simulation;
 mod traffic;
+mod upgrade;
 mod wallet_simulation;
 mod workload;
 
@@ -52,4 +53,4 @@ pub use probes::{Probe, ProbeCounts};
 pub use runner::{Failure, SweepReport, sweep_seeds};
 pub use simulation::{RunReport, SeedClass, run_modified_seed, run_seed};
 pub use traffic::create_asset_command;
-pub use wallet_simulation::run_wallet_seed;
+pub use wallet_simulation::{get_upgrade_seed, run_modified_wallet_seed, run_wallet_seed};

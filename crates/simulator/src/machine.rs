@@ -14,7 +14,6 @@ use mergeledger_node::{
 };
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::decode;
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::{MemoryDisk, StorageError};
 use mergeledger_types::{
@@ -103,14 +102,10 @@ impl Machine {
     pub fn new(
         id: NodeId,
         genesis: ClusterConfig,
-        mut limits: NodeLimits,
+        limits: NodeLimits,
         max_job_micros: u64,
         mut random: Random,
     ) -> Self {
-        // A cluster that starts under older rules keeps them until this node's first restart.
-        if id == NodeId(1) {
-            limits.sequencer.max_rules_version = genesis.rules[0].version;
-        }
         Self {
             disk: MemoryDisk::new(random.draw_u64()),
             clock_offset_micros: random.draw_integer(0..=50_000) as i64,
@@ -170,7 +165,6 @@ impl Machine {
         let boot_nonce = self.random.draw_u64();
         self.limits.sequencer.panics_on_invalid_raft_message = true;
         let (genesis, limits) = (self.genesis.clone(), self.limits.clone());
-        self.limits.sequencer.max_rules_version = RulesVersion::LATEST;
         let options = NodeOptions {
             node: self.id,
             boot_nonce,

@@ -55,7 +55,7 @@ pub(crate) fn begin_outage(
     !target_nodes.is_empty()
 }
 
-fn choose_target_nodes(
+pub(crate) fn choose_target_nodes(
     cluster: &Cluster,
     corrupted: &BTreeSet<NodeId>,
     random: &mut Random,

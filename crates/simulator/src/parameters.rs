@@ -62,6 +62,12 @@ impl ClusterParameters {
         history.segment_bytes = history.segment_bytes.min(archive.object_bytes / 2);
     }
 
+    /// Makes every node act as a release whose newest rules are `version`, until an upgrade.
+    pub fn set_rules_version(&mut self, version: RulesVersion) {
+        (self.genesis.rules[0].version, self.limits.sequencer.max_rules_version) =
+            (version, version);
+    }
+
     /// Sets `min_block_interval` from the first block on.
     pub fn set_min_block_interval(&mut self, interval: Duration) {
         self.genesis.min_block_intervals.clear();
@@ -102,6 +108,7 @@ impl ClusterParameters {
             // Drawn from a clone, so that the other parameters of recorded seeds stay the same.
             genesis.rules[0].version = RulesVersion::NETTING;
         }
+        limits.sequencer.max_rules_version = genesis.rules[0].version;
         Self {
             genesis,
             max_latency: random.draw_micros(200..=8000),

@@ -18,7 +18,7 @@ macro_rules! define_probes {
 
 define_probes! {
     ExecutedBlock, CopiedBlock, InstalledSnapshot, Checkpoint, RecycledLog, Bypass, SecondPass,
-    RelayedBundle, RulesUpgrade, IntervalChange, EarlyReply,
+    RelayedBundle, RulesUpgrade, UpgradeWithNodeDown, IntervalChange, EarlyReply,
     SiblingReply, SiblingReplay, SiblingResolution, SiblingSkip,
     ColdId, SkippedEntry, PipelinedBlock, PipelinedAccountUpdate, RecoveredDeferredRepeat,
     FetchedEntry, Deferral, Replay, Overloaded, LeaderChange, VoterChange, ReplicaMove,

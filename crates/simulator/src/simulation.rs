@@ -14,6 +14,7 @@ use crate::outage::{SETTLING_TIME, begin_outage, check_call_latencies, check_set
 use crate::parameters::draw_min_block_interval;
 use crate::random::Random;
 use crate::traffic::Traffic;
+use crate::upgrade::run_upgrade;
 use crate::{
     Action, ArchiveAction, Cluster, ClusterParameters, Miscomputation, NodeAction, ProbeCounts,
 };
@@ -85,6 +86,10 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     // A single row has no second execution, and earlier rules hash only the IDs of operations.
     let detects_wrong_data = parameters.genesis.row_count > 1
         && parameters.genesis.rules[0].version >= RulesVersion::WALLET;
+    // Drawn from a sequence of its own, so that the runs without an upgrade stay the same.
+    let mut upgrade_random = Random::new(seed.rotate_left(48));
+    let has_upgrade = parameters.limits.sequencer.max_rules_version < RulesVersion::LATEST;
+    let is_upgrade_early = upgrade_random.draw_bool(0.5);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     if seed.is_multiple_of(2) {
@@ -111,6 +116,10 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     }
     cluster.wait_until_healthy();
     traffic.create_accounts(&mut cluster);
+    if has_upgrade && is_upgrade_early {
+        let corrupted = nemesis.data_loss_budget.get_corrupted_nodes();
+        run_upgrade(&mut cluster, &mut traffic, corrupted, &mut upgrade_random, |_| {});
+    }
     let fault_duration = cluster.scale_duration(random.draw_millis(3000..=12_000));
     cluster.apply_action(Action::Archive(archive_loss));
     if has_early_cuts {
@@ -122,6 +131,10 @@ pub fn run_modified_seed(seed: u64, modify: impl FnOnce(&mut ClusterParameters))
     run_traffic(&mut cluster, &mut traffic, random.draw_millis(100..=1500));
     finish_membership_changes(&mut cluster, &mut nemesis.operator);
     cluster.wait_until_healthy();
+    if has_upgrade && !is_upgrade_early {
+        let corrupted = nemesis.data_loss_budget.get_corrupted_nodes();
+        run_upgrade(&mut cluster, &mut traffic, corrupted, &mut upgrade_random, |_| {});
+    }
     cluster.wait_until_archive_is_repaired();
     let checks_reclamation = has_frequent_checkpoints && random.draw_bool(0.5);
     if checks_reclamation {

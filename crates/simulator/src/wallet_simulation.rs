@@ -1,9 +1,10 @@
 //! The phases of a random run with holds and settlements, which a restore may continue.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use mergeledger_protocol::rules::RulesVersion;
-use mergeledger_types::{ClusterId, NodeId};
+use mergeledger_types::ClusterId;
 
 use crate::nemesis::Nemesis;
 use crate::parameters::draw_min_block_interval;
@@ -12,7 +13,8 @@ use crate::simulation::{
     finish_membership_changes, queue_interval_changes, run_faults, run_traffic,
 };
 use crate::traffic::Traffic;
-use crate::{Cluster, ClusterParameters, NodeAction, RunReport};
+use crate::upgrade::run_upgrade;
+use crate::{Cluster, ClusterParameters, RunReport};
 
 const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RESTORE_COUNT: u64 = 2;
@@ -27,6 +29,19 @@ const UPGRADE_SEED_PERIOD: u64 = 10;
 ///
 /// If a cluster breaks a promise or an invariant, or fails to make progress.
 pub fn run_wallet_seed(seed: u64) -> RunReport {
+    run_modified_wallet_seed(seed, |_| {})
+}
+
+/// Returns the seed of the `index`th run that has an upgrade.
+pub fn get_upgrade_seed(index: u64) -> u64 {
+    (index + 1) * UPGRADE_SEED_PERIOD - 1
+}
+
+/// Like [`run_wallet_seed`], with the first cluster's parameters that `modify` leaves.
+pub fn run_modified_wallet_seed(
+    seed: u64,
+    modify: impl FnOnce(&mut ClusterParameters),
+) -> RunReport {
     let mut random = Random::new(seed.rotate_left(32) ^ 1);
     let mut parameters = draw_parameters(ClusterId(1), &mut random);
     // Drawn from a sequence of its own, so that the runs without early cuts stay the same.
@@ -40,16 +55,20 @@ pub fn run_wallet_seed(seed: u64) -> RunReport {
     draw_early_cuts(&mut parameters);
     let has_upgrade = seed % UPGRADE_SEED_PERIOD == UPGRADE_SEED_PERIOD - 1;
     if has_upgrade {
-        parameters.genesis.rules[0].version = RulesVersion::NETTING;
+        parameters.set_rules_version(RulesVersion::PROTOCOL_4);
     }
+    modify(&mut parameters);
     tracing::info!(seed, ?parameters);
     let mut cluster = Cluster::new(parameters, random.draw_u64());
     let mut traffic = Traffic::new(random.fork(), &mut cluster);
     traffic.add_period_limits(random.fork(), &mut cluster);
     let settlement_random = random.fork();
     if has_upgrade {
-        run_earlier_rules(&mut cluster, &mut traffic, &mut random);
-        traffic.add_settlements(settlement_random, true);
+        cluster.wait_until_healthy();
+        traffic.create_accounts(&mut cluster);
+        run_upgrade(&mut cluster, &mut traffic, &BTreeSet::new(), &mut random, |traffic| {
+            traffic.add_settlements(settlement_random, true)
+        });
     } else {
         traffic.add_settlements(settlement_random, false);
         cluster.wait_until_healthy();
@@ -74,20 +93,11 @@ pub fn run_wallet_seed(seed: u64) -> RunReport {
     }
 }
 
-/// Ends with the restart that lets the cluster activate the latest rules.
-fn run_earlier_rules(cluster: &mut Cluster, traffic: &mut Traffic, random: &mut Random) {
-    cluster.wait_until_healthy();
-    traffic.create_accounts(cluster);
-    run_traffic(cluster, traffic, cluster.scale_duration(random.draw_millis(500..=3000)));
-    for action in [NodeAction::Kill, NodeAction::Start] {
-        cluster.apply_to_node(NodeId(1), action);
-    }
-}
-
 fn draw_parameters(cluster_id: ClusterId, random: &mut Random) -> ClusterParameters {
     let mut parameters = ClusterParameters::draw(&mut random.fork());
     parameters.genesis.cluster_id = cluster_id;
-    parameters.genesis.rules[0].version = RulesVersion::LATEST;
+    // The genesis may still be that of an earlier release.
+    parameters.limits.sequencer.max_rules_version = RulesVersion::LATEST;
     parameters.genesis.max_open_holds_per_shard =
         random.draw_bool(0.15).then(|| random.draw_log_uniform(1..=8) as u32);
     parameters

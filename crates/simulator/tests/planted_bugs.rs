@@ -6,7 +6,8 @@ use mergeledger_checker::ViolationKind;
 use mergeledger_executor::planted_bugs as rule_bugs;
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_simulator::{
-    ClusterParameters, RunReport, run_modified_seed, run_wallet_seed, sweep_seeds,
+    ClusterParameters, RunReport, get_upgrade_seed, run_modified_seed, run_modified_wallet_seed,
+    run_wallet_seed, sweep_seeds,
 };
 
 /// The same seeds pass without a planted bug, in `seeds.rs`.
@@ -74,6 +75,17 @@ fn recycling_the_log_at_the_checkpoint_fails_the_recovery_check() {
 fn restarted_voter_that_votes_at_once_fails_the_raft_log_check() {
     assert_bug_is_caught("is out of range", |parameters| {
         parameters.limits.sequencer.restarted_voter_votes_at_once = true;
+    });
+}
+
+/// rules-3.
+#[test]
+fn rules_that_wait_for_every_node_let_a_count_limit_stop_a_shard() {
+    assert_seed_fails("exceeds its reservation", WALLET_SEED_COUNT, |index| {
+        rule_bugs::plant_bug(rule_bugs::PlantedBug::InexactCountUnderflows);
+        run_modified_wallet_seed(get_upgrade_seed(index), |parameters| {
+            parameters.limits.sequencer.rules_wait_for_every_node = true;
+        })
     });
 }
 

@@ -92,7 +92,7 @@ impl Sequencer {
         {
             if state.lineage.is_none() {
                 let Some(permit) = &self.founding_permit else { return };
-                permit.initialize_state(&mut state);
+                permit.initialize_state(&mut state, self.context.limits.max_rules_version);
             } else {
                 require_head_check(&mut state, self.context.has_archive);
             }

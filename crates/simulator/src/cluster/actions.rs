@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use mergeledger_node::Lane;
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_protocol::{encode, peer::PeerFrame, status::NodeStatus};
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::NodeId;
@@ -178,6 +179,16 @@ impl Cluster {
                 self.apply_to_node(node, Kill);
             }
             self.apply_to_node(node, Start);
+        }
+    }
+
+    /// Makes every later process act as this release. No process may be running, because the releases
+    /// cannot connect.
+    pub fn install_latest_release(&mut self) {
+        self.parameters.limits.sequencer.max_rules_version = RulesVersion::LATEST;
+        for (node, machine) in &mut self.machines {
+            assert!(machine.get_node().is_none(), "node {node} runs during an upgrade");
+            machine.limits.sequencer.max_rules_version = RulesVersion::LATEST;
         }
     }
 

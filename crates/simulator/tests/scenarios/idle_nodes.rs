@@ -106,7 +106,7 @@ fn new_clients_avoid_a_row_of_slow_machines() {
 fn new_clients_avoid_a_late_row_during_an_upgrade() {
     let create_parameters = |seed| {
         let mut parameters = ClusterParameters::new(9, 3, 6, seed);
-        parameters.genesis.rules[0].version = RulesVersion::NETTING;
+        parameters.set_rules_version(RulesVersion::NETTING);
         parameters
     };
     let delay = NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(400));

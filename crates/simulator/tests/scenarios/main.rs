@@ -40,4 +40,5 @@ mod scrub;
 mod scrub_rate;
 mod summaries;
 mod timeouts;
+mod upgrade;
 mod votes;
