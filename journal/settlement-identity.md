@@ -57,7 +57,7 @@ the entry. [One more round](holds.md) after the previous block made both unneces
 
 ## Settlements of earlier releases
 
-Their IDs are pseudorandom, so they are in other shards, and a writer reads only its own. The client reads them instead, when the writer asks for it. They cannot
+Their IDs are pseudorandom, so they are in other shards, and a writer reads only its own. A client in the writer's process reads them instead. They cannot
 change any more: nodes accept no settlement until rules version 5 has been active for the maximum deferral age.
 
 The client first also supplied their count. A wrong count would have outranked a later state, so the count of new settlements now starts at 0.
@@ -76,5 +76,5 @@ A settlement's [ID](../docs/formats.md#settlements) routes it to its parent's sh
 - The ID check adds the parent's state through C to the settlement. It skips that search for an open hold, whose state every replica has in memory.
 - When it stages the block, every replica searches the blocks after C for the parent and its family. The executor therefore gets exact states.
 - The sampled search also reports an earlier commit that a settlement's state does not count.
-- Releases 0.3.0 and 0.4.0 stored settlements as transfers in other shards. For a transfer that may have some, the client checks their keys, and the writer's node reads their
-  remainders with a client of its own ([why](bug-wallet-4-caller-states-legacy-remainder.md)). The first new commit records them.
+- Releases 0.3.0 and 0.4.0 stored settlements as transfers in other shards. For a transfer that may have some, the writer's node checks their keys and reads their
+  remainders with a client of its own ([why](bug-scopes-1-scoped-certificate-repeats-old-refund.md)). The first new commit records them.

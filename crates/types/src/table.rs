@@ -201,14 +201,6 @@ impl OperationTable {
         })
     }
 
-    /// Like [`Self::iter_settlements`].
-    pub fn iter_settlements_mut(&mut self) -> impl Iterator<Item = &mut Settlement> {
-        self.bodies.iter_mut().filter_map(|body| match body {
-            Body::Settlement(settlement) => Some(&mut **settlement),
-            _ => None,
-        })
-    }
-
     /// Replaces the `parent_state` of operation `index`, which must be a settlement.
     #[inline]
     pub fn set_parent_state(&mut self, index: usize, state: ParentState) {

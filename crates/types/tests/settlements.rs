@@ -196,6 +196,9 @@ fn newest_state_is_found_in_any_order_of_records() {
         records.rotate_left(1);
         assert_eq!(find_state(&records, &stale).unwrap().legs[0].remainder, 44);
     }
+    state.legs[0].payer = AccountId(6);
+    let corrected = Settlement { parent_state: Some(state.clone()), ..request.clone() };
+    assert_eq!(find_state(&records, &corrected), Ok(state), "the writer's state wins a tie");
 }
 
 #[test]

@@ -36,6 +36,11 @@ fn restore_data_directory(cluster: &TestCluster) -> TestCluster {
     restore_cluster(&format!("{}/offline", cluster.get_directory().display()), SMALL_CLUSTER).0
 }
 
+#[tokio::main]
+async fn read_legacy_end_block(cluster: &TestCluster) -> u64 {
+    cluster.connect_client().await.get_cached_config().find_legacy_end_block().0
+}
+
 fn create_refund(payment: &str, key: &str) -> Value {
     json!({"type": "refund", "payment_id": payment, "key": key})
 }
@@ -149,6 +154,7 @@ fn deferred_refunds_of_0_4_0_count_and_later_transfers_do_not() {
     let chain = cluster.read_file("chain.txt");
     let payments = Vec::from_iter(chain.lines());
     race_deferred_refunds(&http, &payments);
+    assert_eq!(read_legacy_end_block(&cluster), LAST_OLD_BLOCK + 1);
     assert_chain_is_refunded_once(&http, &payments);
     store_forged_transfers(&cluster, &http);
     drop(nodes);
@@ -173,4 +179,15 @@ fn refunds_pay_the_customer_after_0_5_0_has_redirected_one() {
         assert_refunds_pay_the_customer(ledger, "4900");
         ledger.assert_audit_passes();
     }
+}
+
+/// scopes-11. Release 0.5.0 has counted a forged transfer of 4,000, and has then committed a refund of 100.
+#[test]
+#[should_panic(expected = "the remainder still counts the forged transfer")]
+fn known_bug_remainder_that_0_5_0_has_recorded_omits_a_forged_transfer() {
+    let restored = restore_data_directory(&extract_fixture("refunds-0.5.0.tar.xz"));
+    let list = restored.run_json(&format!("payment settlements {}", PaymentId(3 << 100)));
+    let remainder = &list["legs"][0]["remainder"];
+    assert_ne!(remainder, "900", "the remainder still counts the forged transfer");
+    assert_eq!(remainder, "4900");
 }

@@ -75,22 +75,15 @@ impl Client {
         ids: &[PaymentId],
         consistency: Consistency,
     ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
-        let records = self.find_unfiltered_payments(ids, consistency).await?.into_iter();
-        Ok(records.map(|record| self.scope.filter_record(record?)).collect())
-    }
-
-    pub(crate) async fn find_unfiltered_payments(
-        &self,
-        ids: &[PaymentId],
-        consistency: Consistency,
-    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
         self.check_consistency(consistency)?;
         let consistency = self.include_further_drivers(consistency);
         match self
             .run_call(ids.len(), |core, now| core.find_payments(now, ids, consistency))
             .await?
         {
-            Reply::Payments(payments) => Ok(payments),
+            Reply::Payments(records) => {
+                Ok(records.into_iter().map(|record| self.scope.filter_record(record?)).collect())
+            }
             _ => Err(ClientError::UnexpectedResponse),
         }
     }
