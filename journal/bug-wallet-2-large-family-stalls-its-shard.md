@@ -15,6 +15,6 @@ and each part read the whole family. `perf` showed the time in the threads of th
 A part counts as at most 64 IDs of its connection's share of a job, so a large one does not exclude that connection's other shards.
 In three alternating runs of the test on a busy machine, the batch after 60,000 refusals took 4.91, 3.25 and 4.54 CPU-s before, and 0.10, 0.08 and 0.12 after.
 
-**What remains.** Refusals still have no bound, so one lookup is linear in its family. The archive is read once per 1,024 IDs.
+**The rest.** One lookup was still linear in its family, until history [indexed settlements by ID and by parent](bug-rules-1-large-family-halts-ledger.md).
 
 **Tests.** `test_cost_of_captures_does_not_grow_with_the_refusals_of_their_hold`, `interleaved_ids_of_a_family_share_one_cold_part`.

@@ -63,7 +63,7 @@ pub use mergeledger_types::{
     LimitsPatch, Lineage, MAX_SETTLEMENT_COUNT, NodeId, Operation, OperationTable, Outcome,
     ParentLeg, ParentState, Partition, PaymentId, PaymentSettlements, PeriodLimits,
     PeriodLimitsPatch, PeriodUsage, Refusal, RefusalReason, Role, Settlement, SettlementAction,
-    ShardId, StoredOperation, SupplyChange, Sweep,
+    SettlementPosition, SettlementRange, ShardId, StoredOperation, SupplyChange, Sweep,
 };
 pub use options::{ClientOptions, Consistency};
 pub use profile::Profile;

@@ -102,8 +102,7 @@ pub(crate) async fn read_feed(request: ApiRequest) -> Result<Response, Problem> 
             client.read_feed_page(position, limit as usize, Duration::ZERO).await?,
         )
     } else {
-        let page = read_scoped_page(gateway, scope, position, limit as usize, wait_time).await?;
-        (gateway.budgets.feed.reserve_page(limit).await?, page)
+        read_scoped_page(gateway, scope, position, limit as usize, wait_time).await?
     };
     let actors = client.find_actors(page.operations.iter().map(|row| row.0.actor).max()).await?;
     let block = page.next_position.block;

@@ -64,6 +64,7 @@ struct Budgets {
     feed: PageBudget,
     index: PageBudget,
     lists: PageBudget,
+    settlements: PageBudget,
 }
 
 impl Gateway {

@@ -38,7 +38,7 @@ pub const MAX_FUTURE_BLOCK_COUNT: u64 = 10;
 /// A gateway accepts a token for at most this long after fetching a configuration that has it.
 pub const TOKEN_LEASE: Duration = Duration::from_secs(1);
 
-/// A larger `limit` of a page gets 400.
+/// A larger `limit` of a page gets 400, and a longer list of settlements without a `limit` gets 422.
 pub const MAX_PAGE_SIZE: u32 = mergeledger_client::index::MAX_PAGE_SIZE;
 
 /// A read gets 503 if the index takes longer to reach its block.
@@ -47,8 +47,8 @@ pub const INDEX_WAIT_TIME: Duration = Duration::from_secs(10);
 /// A longer `wait` of the feed gets 400. Common proxies close a silent request after 30 s.
 pub const MAX_FEED_WAIT_SECONDS: u32 = 25;
 
-/// Bounds the pages of the feed that are being built or sent, and separately those of the index, and
-/// the lists of accounts and settlements that are being sent.
+/// Bounds the pages of the feed that are being built or sent, and separately those of the index, the
+/// lists of settlements, and the answers of lookups that are being sent.
 pub const MAX_PENDING_PAGE_BYTES: usize = 128 << 20;
 
 /// A request that waits longer for that memory gets 429.

@@ -165,9 +165,10 @@ impl IntoResponses for SettlementListProblems {
     fn responses() -> Responses {
         describe_problems(&[
             (404, "The payment has no outcome yet"),
+            (409, "The cursor is of another ledger"),
             (
                 422,
-                "It is not a committed hold or transfer, or `min_block` is far ahead of the ledger",
+                "It is not a committed hold or transfer, `min_block` is far ahead of the ledger, or the list needs a `limit`",
             ),
         ])
     }

@@ -34,7 +34,7 @@ impl Default for PageBudget {
 
 impl PageBudget {
     pub async fn reserve_page(&self, row_count: u32) -> Result<PageReservation, Problem> {
-        let byte_count = PAGE_OVERHEAD_BYTES + row_count * MAX_ROW_BYTES;
+        let byte_count = compute_page_bytes(row_count);
         let acquire = Arc::clone(&self.0).acquire_many_owned(byte_count);
         let result = timeout(PAGE_QUEUE_TIMEOUT, acquire).await.map_err(|_| {
             let detail =
@@ -64,6 +64,15 @@ impl PageBudget {
 }
 
 impl PageReservation {
+    /// Releases what a page of `row_count` rows does not need.
+    pub fn limit_rows(&mut self, row_count: u32) {
+        self.limit_bytes(compute_page_bytes(row_count) as usize);
+    }
+
+    fn limit_bytes(&mut self, byte_count: usize) {
+        drop(self.0.split(self.0.num_permits().saturating_sub(byte_count)));
+    }
+
     pub fn create_response(self, page: impl Serialize) -> Response {
         self.send_json(encode_page(page), BODY_TIMEOUT)
     }
@@ -78,11 +87,14 @@ impl PageReservation {
         response
     }
 
-    fn send_json(self, json: Vec<u8>, send_timeout: Duration) -> Response {
-        let Self(mut permit) = self;
-        drop(permit.split(permit.num_permits().saturating_sub(json.len())));
-        create_json_response(json, permit, send_timeout)
+    fn send_json(mut self, json: Vec<u8>, send_timeout: Duration) -> Response {
+        self.limit_bytes(json.len());
+        create_json_response(json, self.0, send_timeout)
     }
+}
+
+fn compute_page_bytes(row_count: u32) -> u32 {
+    PAGE_OVERHEAD_BYTES + row_count * MAX_ROW_BYTES
 }
 
 fn encode_page(page: impl Serialize) -> Vec<u8> {

@@ -6,22 +6,24 @@ use mergeledger_client::{FeedPage, FeedPosition};
 use mergeledger_types::{Scope, StoredOperation};
 
 use crate::limits::MAX_PAGE_SIZE;
+use crate::page_budget::PageReservation;
 use crate::{SharedGateway, problem::Problem};
 
 /// A page ends after this much scanning, also if it is empty.
 const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
 
-/// Like `Client::read_feed_page`, with only what `scope` may read.
+/// Like `Client::read_feed_page`, with only what `scope` may read. No row exists without a reservation.
 pub(crate) async fn read_scoped_page(
     gateway: &SharedGateway,
     scope: &Scope,
     position: FeedPosition,
     limit: usize,
     wait_time: Duration,
-) -> Result<FeedPage, Problem> {
+) -> Result<(PageReservation, FeedPage), Problem> {
     let (client, start_time) = (&gateway.client, Instant::now());
     let scan_size = MAX_PAGE_SIZE as usize;
     let mut result = FeedPage { operations: Vec::new(), next_position: position };
+    let mut kept_reservation = None;
     loop {
         let position = result.next_position;
         // Waits reserve no memory.
@@ -31,7 +33,11 @@ pub(crate) async fn read_scoped_page(
                 .await?;
         }
         client.prefetch_feed_page(position, scan_size).await?;
-        let _reservation = gateway.budgets.feed.reserve_page(MAX_PAGE_SIZE).await?;
+        // The budget is for JSON, so it covers the decoded rows of the scan and of the result.
+        let mut reservation = match kept_reservation.take() {
+            Some(reservation) => reservation,
+            None => gateway.budgets.feed.reserve_page(MAX_PAGE_SIZE).await?,
+        };
         let mut page = client.read_feed_page(position, scan_size, Duration::ZERO).await?;
         let filter_row =
             |(stored, time): (StoredOperation, u64)| Some((scope.filter_record(stored)?, time));
@@ -50,7 +56,9 @@ pub(crate) async fn read_scoped_page(
         if result.operations.len() == limit
             || !is_waiting && (is_last_page || elapsed_time >= MAX_SCAN_DURATION)
         {
-            return Ok(result);
+            reservation.limit_rows(result.operations.len() as u32);
+            return Ok((reservation, result));
         }
+        kept_reservation = (!result.operations.is_empty()).then_some(reservation);
     }
 }

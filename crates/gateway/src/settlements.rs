@@ -9,14 +9,35 @@ use mergeledger_schema::request::{
 use mergeledger_schema::response::{
     SettlementListResponse, SettlementResponse, Status, describe_settlement_refusal,
 };
-use mergeledger_types::RefusalReason;
+use mergeledger_types::{
+    BlockNumber, MAX_SETTLEMENT_COUNT, Partition, PaymentId, RefusalReason, SettlementPosition,
+    SettlementRange,
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
+use crate::SharedGateway;
 use crate::body_budget::PoolKind;
+use crate::limits::MAX_PAGE_SIZE;
 use crate::openapi::{SettlementListProblems, SettlementProblems};
+use crate::paging::{check_range, format_cursor, parse_cursor};
 use crate::payments::parse_path_id;
 use crate::problem::Problem;
 use crate::reads::{ReadConsistency, ReadParameters};
 use crate::request::ApiRequest;
+
+/// A list is read with memory for each of these row counts in turn, until it fits. Most are short.
+const LIST_ROW_COUNTS: [u32; 3] = [32, MAX_SETTLEMENT_COUNT + 200, MAX_PAGE_SIZE];
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct SettlementListParameters {
+    /// The most settlements in the page. Without it, the reply has the whole list, up to 10,000.
+    #[param(minimum = 1, maximum = 10_000)]
+    limit: Option<u32>,
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+}
 
 type SettleResponse = Result<(StatusCode, Json<SettlementResponse>), Problem>;
 
@@ -72,7 +93,7 @@ define_settlement_route! {
     get,
     path = "/v1/payments/{id}/settlements",
     tag = "payments",
-    params(("id" = String, Path, min_length = 1, max_length = 255), ReadParameters),
+    params(("id" = String, Path, min_length = 1, max_length = 255), ReadParameters, SettlementListParameters),
     responses(
         (status = OK, description = "The settlements", body = SettlementListResponse),
         SettlementListProblems
@@ -82,16 +103,58 @@ pub(crate) async fn list_settlements(request: ApiRequest) -> Result<Response, Pr
     let ApiRequest { gateway, caller, .. } = &request;
     let ReadConsistency(consistency) = request.read_consistency().await?;
     let id = parse_path_id(&request)?.resolve_parent_id(&caller.client);
-    match SettlementListResponse::read_settlements(&caller.client, id, consistency).await? {
-        Ok(list) => gateway.budgets.lists.create_response(list),
-        Err(reason) => {
-            let status = match reason {
-                RefusalReason::PaymentNotFound => StatusCode::NOT_FOUND,
-                _ => StatusCode::UNPROCESSABLE_ENTITY,
-            };
-            Err(Problem::new(status, reason.as_str(), describe_settlement_refusal(reason)))
+    let SettlementListParameters { limit, cursor } = request.parse_query()?;
+    let max_row_count = check_range("limit", limit.unwrap_or(MAX_PAGE_SIZE), 1..=MAX_PAGE_SIZE)?;
+    let cursor = match cursor {
+        Some(text) => Some(parse_position(gateway, &text).await?),
+        None => None,
+    };
+    for row_count in LIST_ROW_COUNTS.map(|count| count.min(max_row_count)) {
+        let reservation = gateway.budgets.settlements.reserve_page(row_count).await?;
+        let range = SettlementRange { cursor, limit: row_count };
+        let read = SettlementListResponse::read_settlements(&caller.client, id, range, consistency);
+        let (mut list, next_position) = read.await?.map_err(describe_list_refusal)?;
+        match next_position {
+            None => {}
+            Some(position) if limit == Some(row_count) => {
+                list.next_cursor = Some(format_position(gateway, position).await?)
+            }
+            Some(_) => continue,
         }
+        return Ok(reservation.create_response(list));
     }
+    let detail =
+        format!("the list has over {MAX_PAGE_SIZE} settlements; read it with limit and cursor");
+    Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "list_too_long", detail))
+}
+
+fn describe_list_refusal(reason: RefusalReason) -> Problem {
+    let status = match reason {
+        RefusalReason::PaymentNotFound => StatusCode::NOT_FOUND,
+        _ => StatusCode::UNPROCESSABLE_ENTITY,
+    };
+    Problem::new(status, reason.as_str(), describe_settlement_refusal(reason))
+}
+
+async fn format_position(
+    gateway: &SharedGateway,
+    SettlementPosition { block, settlement_count, id }: SettlementPosition,
+) -> Result<String, Problem> {
+    let fields = [block.0, settlement_count.into(), (id.0 >> 64) as u64, id.0 as u64];
+    Ok(format_cursor(gateway.index.get_lineage().await?, &fields, Partition::WHOLE))
+}
+
+async fn parse_position(
+    gateway: &SharedGateway,
+    text: &str,
+) -> Result<SettlementPosition, Problem> {
+    let lineage = gateway.index.get_lineage().await?;
+    let shard_count = gateway.client.get_cached_config().get_shard_count();
+    parse_cursor(text, lineage, shard_count, |[block, count, high, low], partition| {
+        let (block, id) = (BlockNumber(block), PaymentId(u128::from(high) << 64 | u128::from(low)));
+        let settlement_count = count.try_into().ok().filter(|_| partition == Partition::WHOLE)?;
+        Some(SettlementPosition { block, settlement_count, id })
+    })
 }
 
 async fn settle_payment<T: SettlementRequest>(mut request: ApiRequest) -> SettleResponse {

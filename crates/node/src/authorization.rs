@@ -120,7 +120,7 @@ pub(crate) fn check_request(request: &Request, scope: &Scope) -> Result<(), Deni
         Request::Query { query, .. } => match query {
             Query::ReadAccounts(_)
             | Query::FindPayments(_)
-            | Query::ReadSettlements(_)
+            | Query::ReadSettlements(..)
             | Query::ExportPayments { .. }
             | Query::GetBlockTime(_)
             | Query::PinBlock
@@ -185,7 +185,7 @@ mod tests {
         vec![
             (Query::ReadAccounts(vec![]), READ),
             (Query::FindPayments(vec![]), READ),
-            (Query::ReadSettlements(vec![]), READ),
+            (Query::ReadSettlements(vec![], mergeledger_types::SettlementRange::NONE), READ),
             (Query::PinBlock, READ),
             (Query::ScanAccounts { cursor: 0 }, READ),
             (

@@ -179,6 +179,18 @@ pub fn decode_body(input: &mut &[u8]) -> Result<Body, DecodeError> {
     Ok(Body::Transfer { legs, code, reference, memo: memo.into() })
 }
 
+/// Returns the parent of the body at the start of `input`, if that is a settlement.
+pub fn decode_settlement_parent(mut input: &[u8]) -> Result<Option<PaymentId>, DecodeError> {
+    Ok(match decode_header(&mut input)? {
+        Header::Settlement { .. } => Some(wallet::decode_id(&mut input)?),
+        Header::Postcard => match decode_prefix(&mut input)? {
+            Body::Settlement(settlement) => Some(settlement.parent),
+            _ => None,
+        },
+        Header::Transfer { .. } | Header::Hold { .. } => None,
+    })
+}
+
 /// Like [`decode_body`], but appends the operation to `operations`, which allocates no legs.
 #[inline(always)]
 pub fn decode_body_into(

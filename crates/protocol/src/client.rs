@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use mergeledger_types::{
     Account, AccountId, BlockNumber, DecidedBlock, Denial, Legs, Lineage, NodeId, OperationTable,
-    Outcome, PaymentId, PaymentSettlements, Refusal, ShardId, ShardSummary, StoredOperation,
+    Outcome, PaymentId, PaymentSettlements, Refusal, SettlementRange, ShardId, ShardSummary,
+    StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,8 @@ use crate::trace::BlockTrace;
 /// The most accounts or payment IDs in one `ReadAccounts` or `FindPayments` request.
 pub const MAX_READ_KEY_COUNT: usize = 1 << 14;
 
-/// The most IDs in one `ReadSettlements` request. Each payment can have 1,000 committed settlements.
+/// The most IDs in one `ReadSettlements` request. With their limits, they count towards
+/// [`MAX_READ_KEY_COUNT`].
 pub const MAX_SETTLEMENT_READ_ID_COUNT: usize = 32;
 
 /// A node releases a pin that no request has used for this long.
@@ -142,8 +144,8 @@ pub enum Query {
     HashHistory {
         first_block: BlockNumber,
     },
-    /// Like `FindPayments`, but also returns each payment's remainders and settlements.
-    ReadSettlements(Vec<PaymentId>),
+    /// Like `FindPayments`, but also returns each payment's remainders, and a range of its settlements.
+    ReadSettlements(Vec<PaymentId>, SettlementRange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

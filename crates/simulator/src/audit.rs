@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use mergeledger_checker::HistoryEvent;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, ExportedBlock, MAX_SETTLEMENT_READ_ID_COUNT, Query, Request, Response,
+    Answer, BlockSelector, ExportedBlock, MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Query,
+    Request, Response,
 };
 use mergeledger_types::{
     Account, AssetId, BlockNumber, Body, DecidedBlock, NodeId, PaymentId, PaymentSettlements,
-    SettlementAction, ShardId, ShardSummary, StoredOperation,
+    SettlementAction, SettlementRange, ShardId, ShardSummary, StoredOperation,
 };
 
 use crate::{Cluster, Probe};
@@ -198,7 +199,10 @@ impl ReplicaReader {
     fn create_settlements_query(&self) -> Option<Query> {
         let mut chunks =
             self.ids[self.state.settlements.len()..].chunks(MAX_SETTLEMENT_READ_ID_COUNT);
-        chunks.next().map(|ids| Query::ReadSettlements(ids.to_vec()))
+        // `check_settlement_lists` fails for a longer list.
+        let limit = (MAX_READ_KEY_COUNT / MAX_SETTLEMENT_READ_ID_COUNT - 1) as u32;
+        let range = SettlementRange { cursor: None, limit };
+        chunks.next().map(|ids| Query::ReadSettlements(ids.to_vec(), range))
     }
 }
 

@@ -173,7 +173,7 @@ impl CallRecorder for History {
                     .collect()
             }
             (
-                Call::SendRequest(Request::Query { query: Query::ReadSettlements(ids), .. }),
+                Call::SendRequest(Request::Query { query: Query::ReadSettlements(ids, _), .. }),
                 Ok(Reply::Response(Response::Answer { block, answer: Answer::Settlements(reads) })),
             ) => {
                 let reads = ids.iter().zip(reads).map(|(&id, read)| {

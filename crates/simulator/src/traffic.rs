@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_client::{ClientOptions, Consistency};
 use mergeledger_protocol::client::{BlockSelector, Query, Request};
 use mergeledger_protocol::config::AdminCommand;
-use mergeledger_types::AssetId;
+use mergeledger_types::{AssetId, SettlementRange};
 
 use crate::random::Random;
 use crate::workload::{LATE_ASSET, MAIN_ASSET, Workload};
@@ -117,7 +117,7 @@ impl Traffic {
             return Call::SendRequest(Request::Query {
                 shard: cluster.get_config().get_shard_count().get_payment_shard(id),
                 block: BlockSelector::AtLeast(cluster.get_newest_seen_block()),
-                query: Query::ReadSettlements(vec![id]),
+                query: Query::ReadSettlements(vec![id], SettlementRange { cursor: None, limit: 2 }),
             });
         }
         let at_least = Consistency::AtLeast(cluster.get_newest_seen_block());

@@ -21,9 +21,9 @@ pub use heads::{HeadWrite, Heads};
 pub use history::{
     ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, ChainWalker, Checkpoint,
     DeclarationError, DeletionTask, ExpectedMarkers, HistoryObject, HistoryObjectHeader,
-    HistoryObjectId, HistoryOptions, LinkCheck, LinkState, MemoryLookup, RecordedChain,
-    ScrubPosition, ScrubStep, ShardStore, SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver,
-    Store, check_archive_marker, check_blocks_are_missing, create_archive_marker,
+    HistoryObjectId, HistoryOptions, LinkCheck, LinkState, Lookup, LookupTarget, MemoryLookup,
+    RecordedChain, ScrubPosition, ScrubStep, ShardStore, SnapshotArchiveUse, SnapshotProgress,
+    SnapshotReceiver, Store, check_archive_marker, check_blocks_are_missing, create_archive_marker,
     create_lineage_directory, declare_blocks_lost, decode_tail_section, has_verification_marker,
     record_verification,
 };

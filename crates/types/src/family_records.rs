@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ParentState, PaymentId, RefusalReason, Settlement, StoredOperation};
+use crate::{
+    ParentState, PaymentId, RefusalReason, Settlement, SettlementPosition, StoredOperation,
+};
 
 /// A payment, and what has been settled of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,24 +16,27 @@ pub struct PaymentSettlements {
     pub state: Option<ParentState>,
     /// In the order of their outcomes, stored refusals included.
     pub settlements: Vec<StoredOperation>,
+    /// `None` unless the read's limit has omitted later settlements.
+    pub next_cursor: Option<SettlementPosition>,
     /// Whether it is a transfer that may be from before release 0.5.0. `settlements` then omits those
     /// of earlier releases, and so does `state` unless `settlements` has a commit.
     pub needs_legacy_state: bool,
 }
 
-/// Returns the distinct IDs whose lookup finds `parents` and their settlements.
-pub fn list_parent_lookup_ids(parents: impl IntoIterator<Item = PaymentId>) -> Vec<PaymentId> {
-    let mut ids = Vec::from_iter(parents.into_iter().flat_map(|id| [id, id.derive_family_id()]));
-    ids.sort_unstable();
-    ids.dedup();
-    ids
+impl PaymentSettlements {
+    /// Keeps the first `limit` settlements, and sets `next_cursor` if that omits others.
+    pub fn limit_settlements(&mut self, limit: u32) {
+        let has_excess = self.settlements.len() > limit as usize;
+        self.settlements.truncate(limit as usize);
+        let last_record = self.settlements.last().filter(|_| has_excess);
+        self.next_cursor = last_record.map(SettlementPosition::from_record);
+    }
 }
 
 /// An index of any records, in any order and with any repeats.
 #[derive(Default)]
 pub struct FamilyRecords<'a> {
-    /// By ID, and for an expiry by its hold.
-    records: BTreeMap<(PaymentId, Option<PaymentId>), &'a StoredOperation>,
+    records: BTreeMap<PaymentId, &'a StoredOperation>,
     /// By parent: its committed settlement with the highest `settlement_count`, and that count.
     last_commits: BTreeMap<PaymentId, (u32, &'a StoredOperation)>,
 }
@@ -40,8 +45,7 @@ impl<'a> FamilyRecords<'a> {
     pub fn new(records: impl IntoIterator<Item = &'a StoredOperation>) -> Self {
         let mut index = Self::default();
         for record in records {
-            let key = (record.operation.id, record.to_view().find_expired_hold());
-            index.records.insert(key, record);
+            index.records.insert(record.operation.id, record);
             if let Some(settlement) = record.to_view().body.get_settlement()
                 && record.outcome.get_refusal().is_none()
             {
@@ -53,13 +57,8 @@ impl<'a> FamilyRecords<'a> {
         index
     }
 
-    pub fn iter_records(&self) -> impl Iterator<Item = &'a StoredOperation> {
-        self.records.values().copied()
-    }
-
     pub fn find_record(&self, id: PaymentId) -> Option<&'a StoredOperation> {
-        let (_, &record) = self.records.range((id, None)..).next()?;
-        (record.operation.id == id).then_some(record)
+        self.records.get(&id).copied()
     }
 
     /// Returns the state of `parent` after the last of its committed settlements, if there is one.
@@ -70,7 +69,7 @@ impl<'a> FamilyRecords<'a> {
     }
 
     /// Returns the state of the parent of `settlement`. The parent must not be an open hold, and the
-    /// records must include its own and its family's from after the settlement's `parent_state`.
+    /// records must include its own and its last commit, if they are after the settlement's `parent_state`.
     pub fn find_parent_state(&self, settlement: &Settlement) -> Result<ParentState, RefusalReason> {
         let parent = settlement.parent;
         // The last of equal counts is chosen. The writer may have corrected a payer that 0.5.0 recorded.

@@ -25,6 +25,7 @@ mod record;
 mod scope;
 mod settlement;
 mod settlement_id;
+mod settlement_list;
 mod table;
 mod time;
 mod versions;
@@ -36,7 +37,7 @@ pub use account::{Account, AccountOpening, AssetTotals, Limits, LimitsPatch, Sha
 pub use account_set::{AccountSet, MAX_ACCOUNT_RANGE_COUNT};
 pub use action::{Action, Actions};
 pub use actor::{Actor, Actors, Credential};
-pub use family_records::{FamilyRecords, PaymentSettlements, list_parent_lookup_ids};
+pub use family_records::{FamilyRecords, PaymentSettlements};
 pub use hold::{Expiry, HeldChange, Hold, MAX_HOLD_SECONDS};
 pub use host::is_loopback_host;
 pub use ids::{
@@ -59,6 +60,7 @@ pub use posting::{Posting, Postings, iter_postings};
 pub use record::{DecidedBlock, RecordView, StoredOperation};
 pub use scope::{Denial, Scope};
 pub use settlement::{LegPortion, LegacyState, MAX_EXTRA_LEG_COUNT, Settlement, SettlementAction};
+pub use settlement_list::{SettlementPosition, SettlementRange};
 pub use table::{OperationRow, OperationTable};
 pub use time::{MonotonicTime, PhaseEstimator};
 pub use versions::ProtocolVersions;

@@ -49,22 +49,11 @@ impl PaymentId {
         Self(u128::from(round_routing_hash(self.compute_routing_hash())) << 64 | MARKER)
     }
 
-    /// Returns the ID under which history indexes this one: its family's for a settlement, and
+    /// Returns the ID that selects the page of history for this one: its family's for a settlement, and
     /// otherwise itself.
     #[inline(always)]
     pub fn to_lookup_id(self) -> Self {
         if self.is_settlement() { Self(self.0 & !(EXPIRY_FLAG | HASH_MASK)) } else { self }
-    }
-
-    #[inline(always)]
-    pub fn is_family(self) -> bool {
-        self.0 & (MARKER_MASK | EXPIRY_FLAG | HASH_MASK) == MARKER
-    }
-
-    /// Yields the IDs whose lookup finds the record with this one: itself, and any family's.
-    #[inline]
-    pub fn iter_matching_ids(self) -> impl Iterator<Item = Self> {
-        std::iter::once(self).chain(Some(self.to_lookup_id()).filter(|&family| family != self))
     }
 
     #[inline(always)]

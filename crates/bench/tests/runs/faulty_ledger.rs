@@ -117,7 +117,7 @@ impl FaultyLedger {
             }
             Query::Summarize => Answer::Summary(self.ledger.summarize_block(block)?),
             Query::ExportPayments { .. }
-            | Query::ReadSettlements(_)
+            | Query::ReadSettlements(..)
             | Query::GetBlockTime(_)
             | Query::HashHistory { .. } => {
                 panic!("the benchmark does not export")

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt};
 use mergeledger_client::{Client, Consistency};
-use mergeledger_types::{Account, BlockNumber, PaymentId, PaymentSettlements, StoredOperation};
+use mergeledger_types::{
+    Account, BlockNumber, PaymentId, PaymentSettlements, SettlementRange, StoredOperation,
+};
 
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
@@ -99,7 +101,8 @@ async fn read_accounts<R: Record>(
 ) -> Result<WindowState<R>, BulkError> {
     let mut account_ids: HashSet<_> = iter_records(&entries).flat_map(R::iter_accounts).collect();
     let parent_ids = iter_records(&entries).filter_map(R::get_parent);
-    let parents = read_parents(&client, parent_ids, Consistency::Current).await?;
+    let parents =
+        read_parents(&client, parent_ids, SettlementRange::NONE, Consistency::Current).await?;
     for state in parents.iter().filter_map(|parent| parent.state.as_ref()) {
         account_ids.extend(state.legs.iter().flat_map(|leg| [leg.source, leg.payer]));
         account_ids.extend(state.hold.and_then(|hold| hold.to));
@@ -117,13 +120,19 @@ async fn read_accounts<R: Record>(
 async fn read_parents(
     client: &Client,
     ids: impl Iterator<Item = PaymentId>,
+    range: SettlementRange,
     consistency: Consistency,
 ) -> Result<Vec<PaymentSettlements>, BulkError> {
     let ids = Vec::from_iter(HashSet::from_iter(ids));
     if ids.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(client.read_settlements(&ids, consistency).await?.into_iter().flatten().collect())
+    Ok(client
+        .read_settlement_ranges(&ids, range, consistency)
+        .await?
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
 async fn read_operations<R: Record>(
@@ -134,7 +143,8 @@ async fn read_operations<R: Record>(
     state.operations = client.find_payments(&ids, Consistency::AtLeast(state.block)).await?;
     let parent_ids = Vec::from_iter(state.parents.iter().map(|it| it.payment.operation.id));
     let consistency = Consistency::AtLeast(state.block);
-    state.parents = read_parents(&client, parent_ids.into_iter(), consistency).await?;
+    let range = SettlementRange::from_previous_block(state.block);
+    state.parents = read_parents(&client, parent_ids.into_iter(), range, consistency).await?;
     let valid_entries = state.entries.iter().filter(|entry| entry.record.is_ok());
     let mut new_entries = Vec::new();
     for (entry, stored) in valid_entries.zip(&state.operations) {

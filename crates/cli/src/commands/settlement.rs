@@ -6,7 +6,7 @@ use mergeledger_schema::response::{
     ResultResponse, SettlementListResponse, SettlementResponse, Status, describe_settlement_refusal,
 };
 use mergeledger_schema::{OperationId, parse_account_id, parse_amount, parse_integer};
-use mergeledger_types::{AccountId, LegPortion, Settlement, SettlementAction};
+use mergeledger_types::{AccountId, LegPortion, Settlement, SettlementAction, SettlementRange};
 
 use super::pay::{LegArgument, parse_leg, resolve_legs};
 use super::payment::{describe_body, describe_legs, describe_outcome, describe_release};
@@ -149,9 +149,10 @@ pub async fn print_settlements(
     let list = SettlementListResponse::read_settlements(
         client,
         payment.resolve_parent_id(client),
+        SettlementRange::ALL,
         Consistency::Current,
     );
-    let list = list.await?.map_err(|reason| anyhow!(describe_settlement_refusal(reason)))?;
+    let (list, _) = list.await?.map_err(|reason| anyhow!(describe_settlement_refusal(reason)))?;
     let mut table = Table::new(["LEG", "PAYER", "PAYEE", "AMOUNT", "REMAINDER"]);
     for (index, leg) in list.legs.iter().enumerate() {
         let payee = leg.to.map_or("-".to_owned(), |to| to.to_string());

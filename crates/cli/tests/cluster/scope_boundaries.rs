@@ -9,7 +9,8 @@ use mergeledger_protocol::client::{
 };
 use mergeledger_types::{
     AccountId, ActorId, AssetId, BlockNumber, Body, Expiry, Hold, Leg, Namespace, NodeId,
-    Operation, ParentState, PaymentId, RefusalReason, Settlement, SettlementAction, ShardId,
+    Operation, ParentState, PaymentId, RefusalReason, Settlement, SettlementAction,
+    SettlementRange, ShardId,
 };
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -95,7 +96,7 @@ async fn reader_of_one_leg_gets_no_account_or_amount_of_another() {
     let (first_block, accounts) = (BlockNumber(1), vec![]);
     for query in [
         Query::FindPayments(ids.clone()),
-        Query::ReadSettlements(ids),
+        Query::ReadSettlements(ids, SettlementRange { cursor: None, limit: 100 }),
         Query::ReadAccounts([payer, payee].map(AccountId).into()),
         Query::ScanAccounts { cursor: 0 },
         Query::ExportPayments { first_block, accounts, operation_limit: 1000 },

@@ -3,11 +3,19 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use mergeledger_protocol::client::MAX_SETTLEMENT_READ_ID_COUNT;
-use mergeledger_types::{BlockNumber, ParentState, PaymentId, PaymentSettlements};
+use mergeledger_protocol::client::{Answer, BlockSelector, MAX_SETTLEMENT_READ_ID_COUNT, Query};
+use mergeledger_types::{
+    BlockNumber, ParentState, PaymentId, PaymentSettlements, SettlementPosition, SettlementRange,
+    StoredOperation,
+};
 
 use crate::core::Reply;
 use crate::{Client, ClientError, Consistency};
+
+/// The most settlements in one answer.
+const MAX_QUERY_SETTLEMENT_COUNT: u32 = 1024;
+/// Each further query for a list asks for at least this many, because the scope may hide them.
+const MIN_QUERY_SETTLEMENT_COUNT: u32 = 256;
 
 impl Client {
     /// Like [`Self::find_payments`], but also returns each payment's settlements, its remainders
@@ -18,34 +26,59 @@ impl Client {
         ids: &[PaymentId],
         consistency: Consistency,
     ) -> Result<Vec<Option<PaymentSettlements>>, ClientError> {
-        self.query_settlements(ids, consistency, Some).await
+        self.read_settlement_ranges(ids, SettlementRange::ALL, consistency).await
     }
 
-    /// Like [`Self::read_settlements`], but keeps only the states, so that its memory is bounded.
+    /// Like [`Self::read_settlements`], but returns only `range` of each list.
+    pub async fn read_settlement_ranges(
+        &self,
+        ids: &[PaymentId],
+        range: SettlementRange,
+        consistency: Consistency,
+    ) -> Result<Vec<Option<PaymentSettlements>>, ClientError> {
+        self.query_settlements(ids, range, consistency, Some).await
+    }
+
+    /// Like [`Self::read_settlement_ranges`], for one ledger-wide ID.
+    pub async fn read_settlement_page(
+        &self,
+        id: PaymentId,
+        range: SettlementRange,
+        consistency: Consistency,
+    ) -> Result<Option<PaymentSettlements>, ClientError> {
+        let mut pages = self.query_ledger_settlements(&[id], range, consistency, Some).await?;
+        Ok(pages.pop().flatten().flatten())
+    }
+
+    /// Like [`Self::read_settlements`], but reads only the states.
     /// `None` is a payment that has no outcome, or that cannot be settled.
     pub async fn read_states(
         &self,
         ids: &[PaymentId],
         consistency: Consistency,
     ) -> Result<Vec<Option<ParentState>>, ClientError> {
-        self.query_settlements(ids, consistency, |payment| payment.state).await
+        self.query_settlements(ids, SettlementRange::NONE, consistency, |payment| payment.state)
+            .await
     }
 
     async fn query_settlements<T>(
         &self,
         ids: &[PaymentId],
+        range: SettlementRange,
         consistency: Consistency,
         convert: fn(PaymentSettlements) -> Option<T>,
     ) -> Result<Vec<Option<T>>, ClientError> {
         let own_ids =
             Vec::from_iter(ids.iter().map(|&id| self.scope.namespace.derive_ledger_id(id)));
-        let mut values = self.query_ledger_settlements(&own_ids, consistency, convert).await?;
+        let mut values =
+            self.query_ledger_settlements(&own_ids, range, consistency, convert).await?;
         let indices = Vec::from_iter(
             (0..ids.len()).filter(|&index| values[index].is_none() && own_ids[index] != ids[index]),
         );
         if !indices.is_empty() {
             let ids = Vec::from_iter(indices.iter().map(|&index| ids[index]));
-            let foreign_values = self.query_ledger_settlements(&ids, consistency, convert).await?;
+            let foreign_values =
+                self.query_ledger_settlements(&ids, range, consistency, convert).await?;
             indices.into_iter().zip(foreign_values).for_each(|(index, it)| values[index] = it);
         }
         Ok(values.into_iter().map(Option::flatten).collect())
@@ -55,6 +88,7 @@ impl Client {
     async fn query_ledger_settlements<T>(
         &self,
         ids: &[PaymentId],
+        range: SettlementRange,
         consistency: Consistency,
         convert: fn(PaymentSettlements) -> Option<T>,
     ) -> Result<Vec<Option<Option<T>>>, ClientError> {
@@ -68,7 +102,7 @@ impl Client {
         for &id in ids {
             shard_ids.entry(shard_count.get_payment_shard(id)).or_default().push(id);
         }
-        let queries = shard_ids.values().map(|ids| self.query_shard(ids, block, convert));
+        let queries = shard_ids.values().map(|ids| self.query_shard(ids, range, block, convert));
         let answers = try_join_all(Vec::from_iter(queries)).await?;
         let mut answers: BTreeMap<_, _> =
             shard_ids.keys().zip(answers.into_iter().map(Vec::into_iter)).collect();
@@ -80,22 +114,82 @@ impl Client {
     async fn query_shard<T>(
         &self,
         ids: &[PaymentId],
+        range: SettlementRange,
         block: BlockNumber,
         convert: fn(PaymentSettlements) -> Option<T>,
     ) -> Result<Vec<Option<Option<T>>>, ClientError> {
         let mut values = Vec::with_capacity(ids.len());
         for chunk in ids.chunks(MAX_SETTLEMENT_READ_ID_COUNT) {
-            let consistency = Consistency::AtLeast(block);
-            let call = self
-                .run_call(chunk.len(), |core, now| core.read_settlements(now, chunk, consistency));
-            let Reply::Settlements(mut payments) = call.await? else {
-                return Err(ClientError::UnexpectedResponse);
-            };
+            let max_limit = MAX_QUERY_SETTLEMENT_COUNT / chunk.len() as u32;
+            let first_range = SettlementRange { limit: range.limit.min(max_limit), ..range };
+            let mut payments = self.query_ranges(chunk, first_range, block).await?;
+            for payment in payments.iter_mut().flatten() {
+                self.extend_list(payment, range.limit, block).await?;
+            }
             self.add_legacy_settlements(payments.iter_mut().flatten(), block).await?;
+            for payment in payments.iter_mut().flatten() {
+                payment.settlements.retain(|record| {
+                    Some(SettlementPosition::from_record(record)) > range.cursor
+                        && self.scope.can_read_record(record.to_view())
+                });
+                payment.settlements.sort_by_key(SettlementPosition::from_record);
+                payment.limit_settlements(range.limit);
+            }
             values.extend(
                 payments.into_iter().map(|it| self.scope.filter_settlements(it?).map(convert)),
             );
         }
         Ok(values)
+    }
+
+    /// Reads on until `list` is whole, or has more than `limit` settlements that the scope may read.
+    /// Settlements are only appended, so the last answer's state is that of the whole list.
+    async fn extend_list(
+        &self,
+        list: &mut PaymentSettlements,
+        limit: u32,
+        block: BlockNumber,
+    ) -> Result<(), ClientError> {
+        let is_readable = |record: &StoredOperation| self.scope.can_read_record(record.to_view());
+        list.settlements.retain(is_readable);
+        while let Some(cursor) = list.next_cursor
+            && let Some(missing_count) = (limit as usize).checked_sub(list.settlements.len())
+        {
+            let limit = (missing_count as u32)
+                .clamp(MIN_QUERY_SETTLEMENT_COUNT, MAX_QUERY_SETTLEMENT_COUNT);
+            let (ids, range) =
+                ([list.payment.operation.id], SettlementRange { cursor: Some(cursor), limit });
+            // Another replica may answer, which must have the blocks of the earlier pages.
+            let page = self.query_ranges(&ids, range, block.max(cursor.block)).await?.pop();
+            let page = page.flatten().ok_or(ClientError::UnexpectedResponse)?;
+            list.settlements.extend(page.settlements.into_iter().filter(is_readable));
+            (list.state, list.next_cursor) = (page.state, page.next_cursor);
+        }
+        Ok(())
+    }
+
+    /// `ids` are of one shard.
+    async fn query_ranges(
+        &self,
+        ids: &[PaymentId],
+        range: SettlementRange,
+        block: BlockNumber,
+    ) -> Result<Vec<Option<PaymentSettlements>>, ClientError> {
+        // Reads of states share their queries with other calls.
+        if range.limit == 0 {
+            let consistency = Consistency::AtLeast(block);
+            let call =
+                self.run_call(ids.len(), |core, now| core.read_settlements(now, ids, consistency));
+            return match call.await? {
+                Reply::Settlements(payments) => Ok(payments),
+                _ => Err(ClientError::UnexpectedResponse),
+            };
+        }
+        let shard = self.get_cached_config().get_shard_count().get_payment_shard(ids[0]);
+        let query = Query::ReadSettlements(ids.to_vec(), range);
+        match self.send_query(None, shard, BlockSelector::AtLeast(block), query).await? {
+            Answer::Settlements(payments) => Ok(payments),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
     }
 }

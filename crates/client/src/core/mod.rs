@@ -264,7 +264,7 @@ impl ClientCore {
         self.begin_read(now, Keys::Payments(ids.to_vec()), consistency)
     }
 
-    /// Reads each ID's settlements at its own block.
+    /// Reads each ID's state at its own block, without its settlements.
     pub fn read_settlements(
         &mut self,
         now: MonotonicTime,

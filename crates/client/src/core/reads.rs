@@ -14,8 +14,8 @@ use mergeledger_protocol::client::{
     Answer, BlockSelector, MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Query, Request,
 };
 use mergeledger_types::{
-    AccountId, BlockNumber, MonotonicTime, PaymentId, PaymentSettlements, ShardCount, ShardId,
-    StoredOperation,
+    AccountId, BlockNumber, MonotonicTime, PaymentId, PaymentSettlements, SettlementRange,
+    ShardCount, ShardId, StoredOperation,
 };
 
 use super::calls::{CallTable, Origin, Slot};
@@ -69,7 +69,10 @@ impl Keys {
                 (Query::ReadAccounts(vec![]), MAX_READ_KEY_COUNT)
             }
             Self::Payments(_) => (Query::FindPayments(vec![]), MAX_READ_KEY_COUNT),
-            Self::Settlements(_) => (Query::ReadSettlements(vec![]), MAX_SETTLEMENT_READ_ID_COUNT),
+            Self::Settlements(_) => (
+                Query::ReadSettlements(vec![], SettlementRange::NONE),
+                MAX_SETTLEMENT_READ_ID_COUNT,
+            ),
         }
     }
 }
@@ -372,7 +375,7 @@ impl Call {
         stage.deadline = stage.deadline.max(self.deadline);
         match (&mut stage.query, &self.keys) {
             (Query::FindPayments(keys), Keys::Payments(ids))
-            | (Query::ReadSettlements(keys), Keys::Settlements(ids)) => {
+            | (Query::ReadSettlements(keys, _), Keys::Settlements(ids)) => {
                 keys.push(ids[origin.index as usize])
             }
             (Query::ReadAccounts(keys), Keys::Snapshot(ids) | Keys::Accounts(ids)) => {

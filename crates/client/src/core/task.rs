@@ -6,7 +6,7 @@ use std::time::Duration;
 use mergeledger_protocol::client::{
     Answer, ArchiveReadState, BlockSelector, Query, Request, RequestId, Response,
 };
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Outcome, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Outcome, SettlementRange, ShardId};
 
 use super::calls::{Origin, Slot};
 use super::{CallId, CallerId};
@@ -210,7 +210,9 @@ impl Task {
         };
         let (ids, create_query): (_, fn(_) -> _) = match query {
             Query::FindPayments(ids) => (ids, Query::FindPayments),
-            Query::ReadSettlements(ids) => (ids, Query::ReadSettlements),
+            Query::ReadSettlements(ids, SettlementRange::NONE) => {
+                (ids, |ids| Query::ReadSettlements(ids, SettlementRange::NONE))
+            }
             _ => return None,
         };
         let mut ids = ids.iter().copied();
@@ -311,7 +313,9 @@ fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
     match (query, answer) {
         (Query::ReadAccounts(ids), Answer::Accounts(accounts)) => ids.len() == accounts.len(),
         (Query::FindPayments(ids), Answer::Payments(payments)) => ids.len() == payments.len(),
-        (Query::ReadSettlements(ids), Answer::Settlements(payments)) => ids.len() == payments.len(),
+        (Query::ReadSettlements(ids, _), Answer::Settlements(payments)) => {
+            ids.len() == payments.len()
+        }
         (Query::PinBlock, Answer::Pinned)
         | (Query::ScanAccounts { .. }, Answer::AccountPage { .. })
         | (Query::GetBlockTime(_), Answer::BlockTime(_))

@@ -71,6 +71,7 @@ pub(super) async fn list_settlements(
             state: Some(chain.compute_state(u32::MAX)),
             payment: chain.payment,
             settlements: chain.settlements.into_values().collect(),
+            next_cursor: None,
             needs_legacy_state: false,
         }));
         if record_count >= MAX_LISTED_RECORD_COUNT {

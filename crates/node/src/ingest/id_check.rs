@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use mergeledger_executor::compute_repeat_result;
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{OperationResult, Rejection};
-use mergeledger_storage::{MemoryLookup, ShardStore, StorageError};
+use mergeledger_storage::{Lookup, MemoryLookup, ShardStore, StorageError};
 use mergeledger_types::{Actors, BlockNumber, OperationTable, PaymentId};
 
 use super::archive_queue::count_task_ids;
@@ -38,10 +38,10 @@ pub(crate) enum LookupScope {
 
 impl LookupScope {
     /// The unresolved IDs need a wider scope, or else the lost archive object whose error is returned.
-    pub fn find_operations(
+    pub fn find_operations<'a>(
         self,
         store: &ShardStore,
-        ids: &[PaymentId],
+        ids: impl Into<Lookup<'a>>,
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
         match self {
@@ -302,8 +302,8 @@ impl IdCheckResult {
     }
 }
 
-/// Splits the ascending `indices` of `ids` into those of cold parts. The lookup of a settlement reads
-/// the pages of its whole family, so the IDs of a family share one part.
+/// Splits the ascending `indices` of `ids` into those of cold parts. A family has one page per
+/// block, which can be large, so its IDs share one part.
 fn group_for_disk(ids: &[PaymentId], indices: &[u32]) -> Vec<Vec<u32>> {
     let (mut groups, mut group_indices) = (Vec::<Vec<u32>>::new(), BTreeMap::new());
     for &index in indices {

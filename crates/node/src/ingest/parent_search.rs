@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use mergeledger_protocol::client::OperationResult;
-use mergeledger_storage::{ShardStore, StorageError};
+use mergeledger_storage::{Lookup, LookupTarget, ShardStore, StorageError};
 use mergeledger_types::{
     Actors, BlockNumber, Body, FamilyRecords, OperationTable, ParentState, PaymentId, Refusal,
-    RefusalReason, Scope, Settlement, StoredOperation, list_parent_lookup_ids,
+    RefusalReason, Scope, Settlement, StoredOperation,
 };
 
 use super::id_check::LookupScope;
@@ -65,14 +65,24 @@ impl ParentSearch<'_> {
             return Ok(ParentSearchResult::default());
         }
 
-        let ids = list_parent_lookup_ids(settlements.iter().map(|(_, it)| it.parent));
-        let (lookup, loss) = self.scope.find_operations(self.store, &ids, self.blocks.clone())?;
-        let unresolved_ids =
-            BTreeSet::from_iter(lookup.unresolved_positions.iter().map(|&it| ids[it as usize]));
-        let records = FamilyRecords::new(lookup.stored.iter().map(|hit| &hit.1));
+        let mut ids = Vec::from_iter(settlements.iter().map(|(_, it)| it.parent));
+        ids.sort_unstable();
+        ids.dedup();
+        let (mut hits, mut loss) = (Vec::new(), None);
+        for target in [LookupTarget::Record, LookupTarget::LastCommit] {
+            let lookup = Lookup { ids: &ids, target };
+            let (result, error) =
+                self.scope.find_operations(self.store, lookup, self.blocks.clone())?;
+            let is_resolved =
+                |it: &(u32, _)| result.unresolved_positions.binary_search(&it.0).is_err();
+            ids = (0..).zip(ids).filter(is_resolved).map(|(_, id)| id).collect();
+            hits.extend(result.stored);
+            loss = loss.or(error);
+        }
+        let (resolved_ids, records) = (ids, FamilyRecords::new(hits.iter().map(|hit| &hit.1)));
         let (mut states, mut legacy_indices) = (Vec::new(), Vec::new());
         for (index, settlement @ Settlement { parent, .. }) in settlements {
-            if [*parent, parent.derive_family_id()].iter().any(|id| unresolved_ids.contains(id)) {
+            if resolved_ids.binary_search(parent).is_err() {
                 results[index] = Some(OperationResult::Deferred);
                 continue;
             }

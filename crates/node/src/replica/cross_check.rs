@@ -2,11 +2,10 @@
 //!
 //! Only an entry's writer searches old history, so digests cannot reveal a fault in that search.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_executor::HashSeed;
-use mergeledger_storage::{ShardStore, StorageError};
+use mergeledger_storage::{Lookup, LookupTarget, ShardStore, StorageError};
 use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, ShardId, StoredOperation};
 
 use super::shard::Shard;
@@ -44,28 +43,26 @@ impl CrossCheck {
 }
 
 /// Returns the earlier records that the writer of one of the `ids` of `block` has missed: those with
-/// its ID, and the commits on its parent that its `parent_state` does not count.
+/// its ID, and the last commit on its parent, if its `parent_state` does not count that.
 fn find_conflicts(
     store: &ShardStore,
     ids: &[PaymentId],
     block: BlockNumber,
 ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
-    let lookup_ids = Vec::from_iter(ids.iter().map(|id| id.to_lookup_id()));
-    // One search of both ranges could end at the hit in `block`.
-    let mut hits = Vec::new();
-    for blocks in [BlockNumber(1)..=block.saturating_sub(1), block..=block] {
-        hits.extend(store.find_local_operations(&lookup_ids, blocks)?.stored);
-    }
-    let is_sampled = |hit: &(u32, StoredOperation)| hit.1.operation.id == ids[hit.0 as usize];
-    let sampled = hits.iter().filter(|hit| is_sampled(hit) && hit.1.outcome.get_block() == block);
-    let commits = BTreeMap::from_iter(sampled.map(|hit| (hit.0, find_parent_and_count(&hit.1))));
-    hits.retain(|hit| {
-        let counts = find_parent_and_count(&hit.1).zip(commits.get(&hit.0).copied().flatten());
-        let is_uncounted =
-            counts.is_some_and(|(earlier, own)| earlier.0 == own.0 && earlier.1 >= own.1);
-        let is_duplicate = is_sampled(hit) && hit.1.to_view().find_expired_hold().is_none();
-        hit.1.outcome.get_block() < block && (is_duplicate || is_uncounted)
-    });
+    let earlier_blocks = BlockNumber(1)..=block.saturating_sub(1);
+    let mut hits = store.find_local_operations(ids, earlier_blocks.clone())?.stored;
+    hits.retain(|hit| hit.1.to_view().find_expired_hold().is_none());
+
+    let sampled = store.find_local_operations(ids, block..=block)?.stored;
+    let mut commits = Vec::from_iter(sampled.iter().filter_map(|it| find_parent_and_count(&it.1)));
+    commits.sort_unstable();
+    commits.dedup_by_key(|commit| commit.0);
+    let parents = Vec::from_iter(commits.iter().map(|commit| commit.0));
+    let lookup = Lookup { ids: &parents, target: LookupTarget::LastCommit };
+    let last_commits = store.find_local_operations(lookup, earlier_blocks)?.stored;
+    hits.extend(last_commits.into_iter().filter(|(position, record)| {
+        find_parent_and_count(record).is_some_and(|earlier| earlier >= commits[*position as usize])
+    }));
     Ok(hits)
 }
 

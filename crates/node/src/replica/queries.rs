@@ -1,6 +1,7 @@
 //! Reads of one shard. Each answer reflects exactly one finished block, and names it.
 
 mod lookups;
+mod partial_lookup;
 mod settlements;
 
 use std::collections::VecDeque;
@@ -11,18 +12,16 @@ use mergeledger_protocol::client::{
     Answer, BlockSelector, ExportedBlock, HistoryHash, LostBlocks, MAX_READ_KEY_COUNT,
     MAX_SETTLEMENT_READ_ID_COUNT, Query, Rejection, Response,
 };
-use mergeledger_storage::{ShardStore, StorageError};
-use mergeledger_types::{
-    BlockNumber, FamilyRecords, MonotonicTime, PaymentId, Scope, StoredOperation,
-    list_parent_lookup_ids,
-};
+use mergeledger_storage::{LookupTarget, ShardStore, StorageError};
+use mergeledger_types::{BlockNumber, MonotonicTime, Scope};
 
 use self::lookups::answer_new_lookups;
-use self::settlements::read_settlements;
+use self::partial_lookup::PartialLookup;
+use self::settlements::{list_targets, read_settlements};
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
-use crate::ingest::{LookupScope, count_task_ids};
+use crate::ingest::LookupScope;
 use crate::outgoing::ReplyAddress;
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -52,14 +51,6 @@ pub(crate) struct PendingQuery {
     pub scope: Option<Arc<Scope>>,
 }
 
-/// The state of a `FindPayments` or a `ReadSettlements` between its tasks.
-pub(crate) struct PartialLookup {
-    records: Vec<StoredOperation>,
-    /// Sorted by ID, so that the IDs of one block share a task.
-    unresolved_positions: Vec<u32>,
-    pub(super) has_read_archive: bool,
-}
-
 impl PendingQuery {
     pub fn get_required_block(&self) -> BlockNumber {
         #[cfg(feature = "planted-bugs")]
@@ -76,7 +67,7 @@ impl PendingQuery {
         matches!(
             self.query,
             Query::FindPayments(_)
-                | Query::ReadSettlements(_)
+                | Query::ReadSettlements(..)
                 | Query::ExportPayments { .. }
                 | Query::GetBlockTime(_)
                 | Query::HashHistory { .. }
@@ -89,7 +80,7 @@ impl PendingQuery {
             && matches!(self.selector, BlockSelector::AtLeast(_))
             && matches!(
                 self.query,
-                Query::ReadAccounts(_) | Query::FindPayments(_) | Query::ReadSettlements(_)
+                Query::ReadAccounts(_) | Query::FindPayments(_) | Query::ReadSettlements(..)
             )
     }
 
@@ -101,16 +92,19 @@ impl PendingQuery {
     }
 
     pub(super) fn validate_keys(&self, context: &Context) -> Result<(), Rejection> {
-        let max_id_count = match self.query {
-            Query::ReadSettlements(_) => MAX_SETTLEMENT_READ_ID_COUNT,
-            _ => MAX_READ_KEY_COUNT,
-        };
-        if self.estimate_cost() > max_id_count + 1 {
-            return Err(Rejection::Invalid(format!("a query can name at most {max_id_count} IDs")));
+        if matches!(&self.query, Query::ReadSettlements(ids, _) if ids.len() > MAX_SETTLEMENT_READ_ID_COUNT)
+        {
+            let message = format!("a query can name at most {MAX_SETTLEMENT_READ_ID_COUNT} IDs");
+            return Err(Rejection::Invalid(message));
+        }
+        if self.estimate_cost() > MAX_READ_KEY_COUNT + 1 {
+            let message =
+                format!("a query can name at most {MAX_READ_KEY_COUNT} IDs and settlements");
+            return Err(Rejection::Invalid(message));
         }
         // Exports pass through skipped blocks, and an empty read only waits for its block.
         if matches!(&self.query, Query::ReadAccounts(ids) if !ids.is_empty())
-            || matches!(self.query, Query::FindPayments(_) | Query::ReadSettlements(_))
+            || matches!(self.query, Query::FindPayments(_) | Query::ReadSettlements(..))
         {
             let result = context.feed.config.check_min_block(self.get_required_block());
             result.map_err(Rejection::BlocksLost)?;
@@ -118,12 +112,13 @@ impl PendingQuery {
         Ok(())
     }
 
-    /// Returns the work in keys. A bulk query counts as a fraction of its page.
+    /// Returns the work in keys, or in the records of the answer. A bulk query counts as a fraction of its page.
     pub(super) fn estimate_cost(&self) -> usize {
         const BULK_QUERY_COST: usize = 1 << 12;
         match &self.query {
             Query::ReadAccounts(ids) => ids.len() + 1,
-            Query::FindPayments(ids) | Query::ReadSettlements(ids) => ids.len() + 1,
+            Query::FindPayments(ids) => ids.len() + 1,
+            Query::ReadSettlements(ids, range) => ids.len().max(1) * (1 + range.limit as usize) + 1,
             Query::PinBlock | Query::GetBlockTime(_) => 1,
             Query::ScanAccounts { .. } | Query::Summarize | Query::HashHistory { .. } => {
                 BULK_QUERY_COST
@@ -303,30 +298,31 @@ impl QueryTask {
             }
         };
         let answer = match pending.query {
-            Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids) => {
-                let reads_settlements = matches!(pending.query, Query::ReadSettlements(_));
-                let family_ids =
-                    reads_settlements.then(|| list_parent_lookup_ids(ids.iter().copied()));
-                let lookup_ids = family_ids.as_ref().unwrap_or(ids);
-                let lookup =
-                    advance_lookup(store, lookup_ids, block, scope, pending.lookup.take())?;
-                if !lookup.unresolved_positions.is_empty() {
+            Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids, _) => {
+                let (range, targets) = match pending.query {
+                    Query::ReadSettlements(_, range) => {
+                        (Some(range), list_targets(range, pending.scope.as_deref()))
+                    }
+                    _ => (None, vec![LookupTarget::Record]),
+                };
+                let mut lookup =
+                    pending.lookup.take().unwrap_or_else(|| Box::new(PartialLookup::new(ids)));
+                if !lookup.advance_search(store, &targets, block, scope)? {
                     (pending.selector, pending.lookup) =
                         (BlockSelector::Exactly(block), Some(lookup));
                     return Ok(None);
                 }
-                let records = FamilyRecords::new(&lookup.records);
-                if reads_settlements {
-                    Answer::Settlements(read_settlements(
+                match range {
+                    Some(range) => Answer::Settlements(read_settlements(
                         store,
                         ids,
-                        &records,
+                        range.limit,
+                        &lookup,
                         self.legacy_end_block,
-                    )?)
-                } else {
-                    Answer::Payments(
-                        ids.iter().map(|&id| records.find_record(id).cloned()).collect(),
-                    )
+                    )?),
+                    None => Answer::Payments(
+                        ids.iter().map(|&id| lookup.iter_hits(0, id).next().cloned()).collect(),
+                    ),
                 }
             }
             Query::GetBlockTime(target) if target > block => Answer::BlockTime(None),
@@ -386,32 +382,6 @@ fn filter_answer(answer: &mut Answer, scope: &Scope) {
         Answer::ExportedBlocks { .. } | Answer::Pinned | Answer::BlockTime(_) => {}
         Answer::Summary(_) | Answer::HistoryHash(_) => unreachable!("the query needs all accounts"),
     }
-}
-
-fn advance_lookup(
-    store: &ShardStore,
-    ids: &[PaymentId],
-    block: BlockNumber,
-    scope: LookupScope,
-    lookup: Option<Box<PartialLookup>>,
-) -> Result<Box<PartialLookup>, StorageError> {
-    let (mut records, mut unresolved_positions) = match lookup {
-        Some(lookup) => (lookup.records, lookup.unresolved_positions),
-        None => (Vec::new(), Vec::from_iter(0..ids.len() as u32)),
-    };
-    let has_read_archive = scope == LookupScope::Archive;
-    let remaining_ids = unresolved_positions.iter().map(|&position| ids[position as usize]);
-    let id_count = if has_read_archive { count_task_ids(remaining_ids.clone()) } else { ids.len() };
-    let task_ids = Vec::from_iter(remaining_ids.take(id_count));
-    let (result, loss) = scope.find_operations(store, &task_ids, BlockNumber(1)..=block)?;
-    loss.map_or(Ok(()), Err)?;
-    store.record_lookup_hits(&result.stored);
-    let positions = Vec::from_iter(unresolved_positions.drain(..id_count));
-    records.extend(result.stored.into_iter().map(|hit| hit.1));
-    unresolved_positions
-        .extend(result.unresolved_positions.iter().map(|&it| positions[it as usize]));
-    unresolved_positions.sort_by_key(|&position| ids[position as usize]);
-    Ok(Box::new(PartialLookup { records, unresolved_positions, has_read_archive }))
 }
 
 fn hash_history(

@@ -142,7 +142,7 @@ pub(super) fn decode_settlement(
 }
 
 #[inline(always)]
-fn decode_id(input: &mut &[u8]) -> Result<PaymentId, DecodeError> {
+pub(super) fn decode_id(input: &mut &[u8]) -> Result<PaymentId, DecodeError> {
     let (&bytes, remainder) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
     *input = remainder;
     Ok(PaymentId(u128::from_le_bytes(bytes)))

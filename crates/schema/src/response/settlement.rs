@@ -3,7 +3,7 @@
 use mergeledger_client::{Client, ClientError, Consistency, Rejection};
 use mergeledger_types::{
     BlockNumber, Body, LegPortion, Outcome, ParentLeg, ParentState, PaymentId, PaymentSettlements,
-    RefusalReason, Settlement, SettlementAction,
+    RefusalReason, Settlement, SettlementAction, SettlementPosition, SettlementRange,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -101,9 +101,8 @@ async fn describe_excess(
         SettlementAction::Void | SettlementAction::Expire => &[],
     };
     portions.iter().find(|portion| portion.amount.is_some())?;
-    let mut payments = client.read_settlements(&[parent], Consistency::Session).await.ok()?;
-    let ParentState { legs, .. } =
-        payments.pop()?.filter(|it| it.payment.operation.id == parent)?.state?;
+    let read = client.read_settlement_page(parent, SettlementRange::NONE, Consistency::Session);
+    let ParentState { legs, .. } = read.await.ok()??.state?;
     portions.iter().find_map(|&LegPortion { leg_index, amount }| {
         let index = leg_index.map(usize::from).or(legs.iter().position(|leg| !leg.is_refund))?;
         let (amount, remainder) = (amount?, legs.get(index)?.remainder);
@@ -118,8 +117,11 @@ pub struct SettlementListResponse {
     pub legs: Vec<PaymentLegResponse>,
     /// Committed and refused, oldest first.
     pub settlements: Vec<PaymentResponse>,
-    /// The newest block among the outcomes of the payment and its settlements.
+    /// The newest block among the outcomes of the payment and these settlements.
     pub block: u64,
+    /// Present only with `limit`, if further settlements exist.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_cursor: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -144,15 +146,17 @@ pub struct PaymentLegResponse {
 }
 
 impl SettlementListResponse {
-    /// `id` is ledger-wide. The inner error is `PaymentNotFound` or `PaymentNotSettleable`.
+    /// `id` is ledger-wide. Also returns the cursor of the next page, if there is one. The inner error
+    /// is `PaymentNotFound` or `PaymentNotSettleable`.
     pub async fn read_settlements(
         client: &Client,
         id: PaymentId,
+        range: SettlementRange,
         consistency: Consistency,
-    ) -> Result<Result<Self, RefusalReason>, ClientError> {
-        let answer = client.read_settlements(&[id], consistency).await?.pop().flatten();
-        let answer = answer.filter(|it| it.payment.operation.id == id);
-        let Some(PaymentSettlements { payment, state, settlements, .. }) = answer else {
+    ) -> Result<Result<(Self, Option<SettlementPosition>), RefusalReason>, ClientError> {
+        let answer = client.read_settlement_page(id, range, consistency).await?;
+        let Some(PaymentSettlements { payment, state, settlements, next_cursor, .. }) = answer
+        else {
             return Ok(Err(RefusalReason::PaymentNotFound));
         };
         let Some(state) = state else { return Ok(Err(RefusalReason::PaymentNotSettleable)) };
@@ -190,6 +194,7 @@ impl SettlementListResponse {
                 .with_actor(&actors)
         };
         let settlements = settlements.iter().zip(times).map(create_row).collect();
-        Ok(Ok(Self { legs: legs.collect(), settlements, block: block.0 }))
+        let list = Self { legs: legs.collect(), settlements, block: block.0, next_cursor: None };
+        Ok(Ok((list, next_cursor)))
     }
 }

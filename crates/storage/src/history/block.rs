@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::container::Extent;
 use super::filter::{build_filter, compute_filter_bytes, insert_hash};
-use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK, get_id_key};
+use super::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK, PageHash, get_id_key};
 use super::page::{Page, PageEncoder, RowFormat};
+use super::sort::sort_by_key;
 
 /// The typical encoded size of a plain transfer, rounded up.
 pub(super) const OPERATION_BYTES: usize = 32;
@@ -33,8 +34,8 @@ pub(super) struct BlockHeader {
 }
 
 impl BlockHeader {
-    pub fn select_page_index(&self, hash: IdHash) -> usize {
-        hash.select_bucket(self.pages.len())
+    pub fn select_page_index(&self, hash: PageHash) -> usize {
+        hash.select_page(self.pages.len())
     }
 
     pub fn get_body_bytes(&self) -> u64 {
@@ -92,23 +93,55 @@ impl EncodedBlock {
 
     pub fn collect_outliers(&self) -> Result<Vec<IndexEntry>, DecodeError> {
         let BlockHeader { block, dense_range, outlier_count, .. } = self.header;
-        if outlier_count == 0 {
+        if outlier_count == 0 && !dense_range.is_empty() {
             return Ok(Vec::new());
         }
-        let mut outliers = Vec::new();
+        let (mut outliers, mut parent_entries) = (Vec::new(), Vec::new());
         for &page in &self.header.pages {
-            let page = self.parse_page(page)?;
-            let ids = page.iter_ids().filter(|&id| !dense_range.contains_key(get_id_key(id)));
-            outliers.extend(ids.map(|id| IndexEntry::new(id, IdHash::new(id), block)));
+            let mut page = self.parse_page(page)?;
+            let is_outlier = |&(_, id): &(usize, _)| !dense_range.contains_key(get_id_key(id));
+            for (index, id) in Vec::from_iter(page.iter_ids().enumerate().filter(is_outlier)) {
+                outliers.push(IndexEntry::from_id(id, IdHash::new(id), block));
+                if let Some(parent) = page.find_parent(index, id)? {
+                    let is_refused = page.find_refusal(index).is_some();
+                    parent_entries.push(IndexEntry::from_parent(id, parent, is_refused, block));
+                }
+            }
         }
+        append_distinct_entries(&mut outliers, parent_entries);
         Ok(outliers)
     }
+}
+
+/// Many settlements of a parent have one entry, so its search reads one page of the index.
+fn append_distinct_entries(outliers: &mut Vec<IndexEntry>, mut entries: Vec<IndexEntry>) {
+    sort_by_key(&mut entries, |entry| entry.0);
+    entries.dedup();
+    outliers.reserve_exact(entries.len());
+    outliers.extend(entries);
+}
+
+/// Returns the entries of the parents of the settlements outside `window`.
+fn list_parent_entries(decided: &DecidedBlock, window: KeyRange) -> Vec<IndexEntry> {
+    let (operations, mut entries) = (&decided.operations, Vec::new());
+    let mut refused_indices = decided.refusals.iter().map(|entry| entry.0).peekable();
+    for (index, row) in (0..).zip(operations.get_rows()) {
+        let is_refused = refused_indices.next_if_eq(&index).is_some();
+        if row.id.is_settlement()
+            && !window.contains_key(get_id_key(row.id))
+            && let Some(settlement) = operations.get_body(row).get_settlement()
+        {
+            let parent = settlement.parent;
+            entries.push(IndexEntry::from_parent(row.id, parent, is_refused, decided.block));
+        }
+    }
+    entries
 }
 
 /// A block that is not yet in a segment, and so has outliers that are not yet in the index.
 pub(super) struct MemoryBlock {
     pub encoded: EncodedBlock,
-    /// Unsorted, which keeps the sort off the thread that executes blocks.
+    /// The entries of their IDs, and of their parents. Unsorted, which keeps the sort off the thread that executes blocks.
     pub outliers: Vec<IndexEntry>,
     pub outlier_filter: Vec<u8>,
     /// Contains the IDs of all outliers.
@@ -136,8 +169,13 @@ impl MemoryBlock {
             let mut ids = rows.iter().map(|row| row.id);
             hashes.retain(|&hash| {
                 let outlier = ids.next().filter(|&id| !window.contains_key(get_id_key(id)));
-                outlier.map(|id| outliers.push(IndexEntry::new(id, hash, decided.block))).is_none()
+                outlier
+                    .map(|id| outliers.push(IndexEntry::from_id(id, hash, decided.block)))
+                    .is_none()
             });
+            if decided.operations.may_have_other_bodies() {
+                append_distinct_entries(&mut outliers, list_parent_entries(decided, window));
+            }
         }
 
         let has_filter = encoder.get_page_count() > 1;
@@ -151,7 +189,7 @@ impl MemoryBlock {
             block: decided.block,
             timestamp_micros: decided.timestamp_micros,
             operation_count: u32::try_from(rows.len()).expect("a block has below 2^32 operations"),
-            outlier_count: outliers.len() as u32,
+            outlier_count: outlier_count as u32,
             dense_range,
             row_format,
             filter: Extent::new(0, &body),
@@ -208,15 +246,21 @@ impl MemoryBlock {
         range
     }
 
-    /// Returns the hash of each of its IDs.
+    /// Returns the length of [`Self::collect_hashes`].
+    pub fn get_hash_count(&self) -> usize {
+        let outlier_count = self.encoded.header.outlier_count as usize;
+        self.get_id_count().saturating_sub(outlier_count) + self.outliers.len()
+    }
+
+    /// Returns every hash by which a query can find one of its records.
     pub fn collect_hashes(&self) -> Vec<IdHash> {
-        let header = &self.encoded.header;
-        if header.dense_range.is_empty() {
-            return self.outliers.iter().map(|entry| entry.get_hash()).collect();
-        }
-        let mut hashes = Vec::with_capacity(self.get_id_count());
-        for page_index in 0..header.pages.len() {
-            hashes.extend(self.parse_page(page_index).iter_ids().map(IdHash::new));
+        let BlockHeader { dense_range, pages, .. } = &self.encoded.header;
+        let mut hashes = Vec::with_capacity(self.get_hash_count());
+        hashes.extend(self.outliers.iter().map(|entry| entry.get_hash()));
+        for page_index in (0..pages.len()).filter(|_| !dense_range.is_empty()) {
+            let page = self.parse_page(page_index);
+            let ids = page.iter_ids().filter(|&id| dense_range.contains_key(get_id_key(id)));
+            hashes.extend(ids.map(IdHash::new));
         }
         hashes
     }
@@ -343,7 +387,7 @@ mod tests {
             for record in list_sorted_records(&decided) {
                 let id = record.operation.id;
                 for block in [&original, &loaded] {
-                    let mut page = block.parse_page(block.encoded.header.select_page_index(IdHash::new(id)));
+                    let mut page = block.parse_page(block.encoded.header.select_page_index(IdHash::new(id).to_page_hash()));
                     let found = page.decode_record(page.find_index(id).unwrap(), id, decided.block);
                     prop_assert_eq!(found.as_ref(), Ok(&record));
                 }

@@ -7,7 +7,7 @@
 use mergeledger_types::BlockNumber;
 
 use super::block::BlockHeader;
-use super::key::{IdHash, KeyRange};
+use super::key::{KeyRange, PageHash};
 use super::query::{Query, probe_filter};
 
 /// Searching for a row in the queried IDs costs less than this many probes of a filter.
@@ -20,7 +20,7 @@ const MIN_COMPACTION_COUNT: usize = 1 << 19;
 pub(super) struct Candidate {
     pub block: BlockNumber,
     /// `None` if every page of the block must be searched.
-    pub hash: Option<IdHash>,
+    pub hash: Option<PageHash>,
     /// `None` if the candidate stands for several queries.
     pub position: Option<u32>,
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use mergeledger_types::DecidedBlock;
 
-use super::key::{ID_SUFFIX_BITS, KeyRange};
+use super::key::{ID_SUFFIX_BITS, KeyRange, get_id_key};
 use super::segment_list::SegmentList;
 
 const SAMPLE_COUNT: usize = 32;
@@ -65,9 +65,18 @@ impl RecentRanges {
         {
             KeyRange::EMPTY
         } else {
-            create_window(median, if is_anchored { WINDOW_RADIUS } else { measure_radius(cluster) })
+            let radius = if is_anchored { WINDOW_RADIUS } else { measure_radius(cluster) };
+            let window = create_window(median, radius);
+            if contains_settlement(window, block) { KeyRange::EMPTY } else { window }
         }
     }
+}
+
+/// A dense range knows only a settlement's family, so each later key of it would read the block.
+fn contains_settlement(window: KeyRange, block: &DecidedBlock) -> bool {
+    let mut ids = block.operations.get_rows().iter().map(|row| row.id);
+    block.operations.may_have_other_bodies()
+        && ids.any(|id| id.is_settlement() && window.contains_key(get_id_key(id)))
 }
 
 /// A window of [`WINDOW_RADIUS`] can span several counters, and so all future IDs of one. The

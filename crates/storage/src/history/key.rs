@@ -1,4 +1,9 @@
 //! The hash and the index key of a payment ID. Both are part of the disk format.
+//!
+//! The hash of its family selects the page of a settlement, but the index knows it by the hashes of
+//! [`SettlementKey`]. So a new key reads no page, and the search for a parent reads only its own.
+//! The family's hash still finds the settlements in a dense range or a run of disk format 3, so each
+//! lookup includes it.
 
 use mergeledger_types::{BlockNumber, PaymentId};
 use serde::{Deserialize, Serialize};
@@ -16,11 +21,36 @@ pub(super) const MAX_BLOCK: BlockNumber = BlockNumber(BLOCK_MASK as u64);
 /// Makes [`IdHash`] independent of the unseeded hash that assigned the ID to its shard.
 const HASH_SEED: u64 = u64::from_be_bytes(*b"history1");
 
-/// Returns the value by which ranges, filters and the index know `id`. The settlements of a family
-/// share it, so one lookup finds them all, and those of one block are in one page.
+/// Returns the value by which ranges know `id`. The settlements of a family share it, so those of one
+/// block are in one page.
 #[inline(always)]
 pub(super) fn get_id_key(id: PaymentId) -> u128 {
     id.to_lookup_id().0
+}
+
+/// What an index entry with the prefix of a family says about its block.
+#[derive(Clone, Copy)]
+pub(super) enum SettlementKey {
+    /// It has the settlement with this ID.
+    Id = 1,
+    /// It has a committed settlement of this parent.
+    Commit = 2,
+    /// It has a refused settlement of this parent.
+    Refusal = 3,
+    /// It is lost, and had a settlement of this family whose parent is unknown.
+    UnknownParent = 4,
+}
+
+/// The bits of an [`IdHash`] that select a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PageHash(u32);
+
+impl PageHash {
+    /// Returns an index below `page_count`, which must be below 2^32. Monotonic in the hash.
+    #[inline]
+    pub fn select_page(self, page_count: usize) -> usize {
+        scale_to_bucket(self.0, page_count)
+    }
 }
 
 /// A 40-bit hash. It is short enough to fit into an [`IndexEntry`], so a merge can rebuild filters.
@@ -30,13 +60,28 @@ pub(super) struct IdHash(u64);
 impl IdHash {
     #[inline]
     pub fn new(id: PaymentId) -> Self {
-        Self(xxh3_64_with_seed(&get_id_key(id).to_le_bytes(), HASH_SEED) >> (u64::BITS - HASH_BITS))
+        Self::compute(get_id_key(id), HASH_SEED)
+    }
+
+    #[inline]
+    pub fn from_settlement_key(key: SettlementKey, id: PaymentId) -> Self {
+        Self::compute(id.0, HASH_SEED + key as u64)
+    }
+
+    #[inline]
+    fn compute(value: u128, seed: u64) -> Self {
+        Self(xxh3_64_with_seed(&value.to_le_bytes(), seed) >> (u64::BITS - HASH_BITS))
+    }
+
+    #[inline]
+    pub fn to_page_hash(self) -> PageHash {
+        PageHash((self.0 >> (HASH_BITS - 32)) as u32)
     }
 
     /// Returns an index below `bucket_count`, which must be below 2^32. Monotonic in the hash.
     #[inline]
     pub fn select_bucket(self, bucket_count: usize) -> usize {
-        scale_to_bucket((self.0 >> (HASH_BITS - 32)) as u32, bucket_count)
+        self.to_page_hash().select_page(bucket_count)
     }
 
     /// Returns two more indices, which are independent of [`Self::select_bucket`].
@@ -82,6 +127,34 @@ impl IndexEntry {
     pub fn new(id: PaymentId, hash: IdHash, block: BlockNumber) -> Self {
         assert!(block <= MAX_BLOCK, "block {block} exceeds {MAX_BLOCK}");
         Self(compute_index_key(id.0, hash) | u128::from(block.0))
+    }
+
+    /// Returns the entry by which a lookup of `id` finds it. `hash` is the [`IdHash::new`] of `id`.
+    #[inline]
+    pub fn from_id(id: PaymentId, hash: IdHash, block: BlockNumber) -> Self {
+        match id.is_settlement() {
+            true => Self::new(id, IdHash::from_settlement_key(SettlementKey::Id, id), block),
+            false => Self::new(id, hash, block),
+        }
+    }
+
+    /// Returns the entry by which a search for `parent` finds its settlement `id`.
+    #[inline]
+    pub fn from_parent(
+        id: PaymentId,
+        parent: PaymentId,
+        is_refused: bool,
+        block: BlockNumber,
+    ) -> Self {
+        let key = if is_refused { SettlementKey::Refusal } else { SettlementKey::Commit };
+        Self::new(id, IdHash::from_settlement_key(key, parent), block)
+    }
+
+    /// Yields the entries of an ID whose record is lost.
+    pub fn iter_lost_entries(id: PaymentId, block: BlockNumber) -> impl Iterator<Item = Self> {
+        let hash = IdHash::from_settlement_key(SettlementKey::UnknownParent, id.to_lookup_id());
+        let parent_entry = id.is_settlement().then(|| Self::new(id, hash, block));
+        std::iter::once(Self::from_id(id, IdHash::new(id), block)).chain(parent_entry)
     }
 
     #[inline]

@@ -4,13 +4,14 @@
 //! searched. No stored ID is missed, because it is either in its block's dense range and filter, or
 //! among its block's outliers, which are in memory or in a run. An unreadable section is an error.
 //!
-//! An ID is stored only once, so its search may end at its first hit. A family's never does.
+//! An ID is stored only once, so its search may end at its first hit. The search for a
+//! parent's settlements ends once no other block can change its hits.
 
-use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
+use std::{cell::OnceCell, convert::Infallible, ops::RangeInclusive, sync::Arc};
 
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::prefetch::{prefetch_lines, prefetch_value};
-use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
+use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, StoredOperation};
 
 use super::archive::ArchiveSearch;
 use super::block::{BlockHeader, EncodedBlock, MemoryBlock, count_blocks_through};
@@ -25,50 +26,38 @@ use super::query::{Query, QueryList};
 use super::screening::{MAX_CANDIDATE_COUNT, Screening};
 use super::segment::SegmentReader;
 use super::state::View;
+use super::target::{Lookup, LookupTarget, SettlementHits};
 use super::window_index::QueryOrigin;
 use crate::StorageError;
 
 /// With fewer queries, reading their pages costs less than reading the block's filter first.
 const MIN_FILTERED_QUERY_COUNT: usize = 3;
 
+/// Bounds the pages that one round reads for a parent.
+const MAX_ROUND_BLOCK_COUNT: usize = 16;
+/// In a page with more rows, each ID's own scan could cost more than one search for all rows.
+const MAX_SCANNED_ROW_COUNT: usize = 4 * PAGE_OPERATION_COUNT;
+
 /// The result of a lookup that reads no file.
 #[derive(Debug, Default)]
 pub struct MemoryLookup {
-    /// The position and the record of each ID that was found, sorted by position. The ID of a family
-    /// has a record for each of its settlements.
+    /// Each record that was found, with the position of its ID or parent, sorted by position. The
+    /// settlements of an unresolved position may be any of its parent's.
     pub stored: Vec<(u32, StoredOperation)>,
     /// The IDs that only a read can find or rule out, sorted. All others are not stored.
     pub unresolved_positions: Vec<u32>,
 }
 
-impl MemoryLookup {
-    /// `unsearched_positions` are the sorted positions in `ids` that an unread section may hold.
-    pub(super) fn new(
-        ids: &[PaymentId],
-        mut stored: Vec<(u32, StoredOperation)>,
-        mut unsearched_positions: Vec<u32>,
-    ) -> Self {
-        stored.sort_by_cached_key(|(position, record)| (*position, record.operation.id));
-        // Each list may have searched the same page by row, and a replaced object repeats pages.
-        stored.dedup();
-        unsearched_positions.retain(|position| {
-            ids[*position as usize].is_family()
-                || stored.binary_search_by_key(position, |hit| hit.0).is_err()
-        });
-        Self { stored, unresolved_positions: unsearched_positions }
-    }
-}
-
 /// Returns what the local files hold, and the search that remains for the archive.
-pub(super) fn find_operations(
+pub(super) fn find_operations<'a>(
     files: &ShardFiles,
     view: &View,
-    ids: &[PaymentId],
+    lookup: Lookup<'a>,
     blocks: RangeInclusive<BlockNumber>,
-) -> Result<(Vec<(u32, StoredOperation)>, ArchiveSearch), StorageError> {
+) -> Result<(CandidateResolver<'a>, ArchiveSearch), StorageError> {
     let mut archive_search = ArchiveSearch::new(&view.catalog, &blocks)?;
     let (mut search, mut resolver) =
-        (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids));
+        (CandidateSearch::new(files, view, blocks), CandidateResolver::new(lookup));
     let mut lists = search.search_memory(&mut resolver, usize::MAX);
     // A run without its filters costs a read for each ID, which a hit in a later run saves.
     let runs = view.runs.as_slice();
@@ -81,11 +70,14 @@ pub(super) fn find_operations(
     }
     search.resolve_candidates(&mut resolver, &mut archive_search)?;
     if !unfiltered_runs.is_empty() {
-        resolver.remove_found_queries(&mut lists);
+        // A commit in a dense range may precede one that these runs have.
+        if matches!(lookup.target, LookupTarget::Record) {
+            resolver.remove_found_queries(&mut lists);
+        }
         lists.iter().try_for_each(|list| search.search_index(unfiltered_runs, list))?;
         search.resolve_candidates(&mut resolver, &mut archive_search)?;
     }
-    Ok((resolver.into_hits(), archive_search))
+    Ok((resolver, archive_search))
 }
 
 /// See [`super::ShardStore::find_unreadable_positions`].
@@ -103,7 +95,7 @@ pub(super) fn find_unreadable_positions(
             .collect()
     };
     let (mut search, mut resolver) =
-        (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids));
+        (CandidateSearch::new(files, view, blocks), CandidateResolver::new(ids.into()));
     for mut list in search.search_memory(&mut resolver, usize::MAX) {
         let result = search.search_segments(&mut list);
         if result.and_then(|()| search.search_index(&view.runs, &list)).is_err() {
@@ -141,18 +133,15 @@ pub(super) fn find_unreadable_positions(
 pub(super) fn find_operations_in_memory(
     files: &ShardFiles,
     view: &View,
-    ids: &[PaymentId],
+    lookup: Lookup,
     blocks: RangeInclusive<BlockNumber>,
 ) -> MemoryLookup {
-    let mut resolver = CandidateResolver::new(ids);
+    let mut resolver = CandidateResolver::new(lookup);
     let mut search = CandidateSearch::new(files, view, blocks);
     let lists = search.search_memory(&mut resolver, MAX_CANDIDATE_COUNT);
     let mut screening = Screening::new(files, search.blocks, resolver);
     lists.into_iter().for_each(|list| screening.screen_flushed_blocks(view, list));
-    let (resolver, mut positions) = screening.into_results(ids);
-    positions.sort_unstable();
-    positions.dedup();
-    MemoryLookup::new(ids, resolver.into_hits(), positions)
+    screening.into_lookup()
 }
 
 pub(super) fn find_block_time(
@@ -224,15 +213,17 @@ impl<'a> CandidateSearch<'a> {
         let mut remainder = &candidates[..];
         let archived = split_candidates(&mut remainder, catalog.get_last_block());
         archive_search.add_index_candidates(self.files, catalog, archived)?;
-        while let Some(first) = remainder.first() {
-            let segment = segments.get_segments_from(first.block)[0];
-            let reader = segment.open_reader(self.files)?;
-            resolver.resolve_in_segment(
-                &reader,
-                split_candidates(&mut remainder, segment.blocks.last),
-            )?;
-        }
-        Ok(())
+        resolver.resolve_in_rounds(remainder, |resolver, mut remainder| {
+            while let Some(first) = remainder.first() {
+                let segment = segments.get_segments_from(first.block)[0];
+                let reader = segment.open_reader(self.files)?;
+                resolver.resolve_in_segment(
+                    &reader,
+                    split_candidates(&mut remainder, segment.blocks.last),
+                )?;
+            }
+            Ok(())
+        })
     }
 
     /// Searches the memory blocks, and the retained ones if they have at most `max_candidate_count`
@@ -243,8 +234,8 @@ impl<'a> CandidateSearch<'a> {
         resolver: &mut CandidateResolver,
         max_candidate_count: usize,
     ) -> Vec<QueryList> {
-        let (ids, blocks) = (resolver.ids, self.memory_blocks);
-        let lists = QueryList::split_ids(ids, self.compute_key_range(ids.len()));
+        let (lookup, blocks) = (resolver.lookup, self.memory_blocks);
+        let lists = QueryList::split_ids(lookup, self.compute_key_range(lookup.ids.len()));
         let mut lists = Vec::from_iter(lists.into_iter().filter(|it| !it.get_queries().is_empty()));
         lists.iter().for_each(|list| self.probe_memory_blocks(list));
         let get_block = |block| {
@@ -375,10 +366,11 @@ impl<'a> CandidateSearch<'a> {
     ) -> Result<(), StorageError> {
         self.last_read_range = list.get_bounds();
         let index_range = list.get_bounds().to_index_range();
-        let is_single_query = list.get_queries().len() == 1;
         let mut runs = Vec::new();
         for run in searched_runs.iter().filter(|run| run.blocks.intersects_range(&self.blocks)) {
-            if is_single_query || run.create_reader(self.files).has_key_in_range(index_range)? {
+            if list.has_single_key()
+                || run.create_reader(self.files).has_key_in_range(index_range)?
+            {
                 runs.push(run);
             }
         }
@@ -394,27 +386,85 @@ impl<'a> CandidateSearch<'a> {
 
 /// Takes candidates in sorted order.
 pub(super) struct CandidateResolver<'a> {
-    ids: &'a [PaymentId],
-    /// Each with its position in `ids`.
+    lookup: Lookup<'a>,
+    /// Each with its position in `lookup.ids`.
     sorted_ids: OnceCell<Vec<(PaymentId, u32)>>,
+    /// Those of [`LookupTarget::Record`]. They are unsorted, and may repeat.
     hits: Vec<(u32, StoredOperation)>,
+    settlement_hits: SettlementHits,
 }
 
 impl<'a> CandidateResolver<'a> {
-    pub fn new(ids: &'a [PaymentId]) -> Self {
-        Self { ids, sorted_ids: OnceCell::new(), hits: Vec::new() }
+    pub fn new(lookup: Lookup<'a>) -> Self {
+        let (sorted_ids, hits, settlement_hits) = Default::default();
+        Self { lookup, sorted_ids, hits, settlement_hits }
     }
 
-    /// They are unsorted, and may repeat.
-    pub fn into_hits(self) -> Vec<(u32, StoredOperation)> {
-        self.hits
+    pub fn get_lookup(&self) -> Lookup<'a> {
+        self.lookup
     }
 
-    /// Removes the queries that a hit has answered, and the lists that are then empty.
+    /// An unread section may hold a record for each of `unresolved_positions`.
+    pub fn into_lookup(self, mut unresolved_positions: Vec<u32>) -> MemoryLookup {
+        unresolved_positions.sort_unstable();
+        unresolved_positions.dedup();
+        if !matches!(self.lookup.target, LookupTarget::Record) {
+            return MemoryLookup { stored: self.settlement_hits.into_hits(), unresolved_positions };
+        }
+        let mut stored = self.hits;
+        stored.sort_by_cached_key(|(position, _)| *position);
+        // Each list may have searched the same page by row, and a replaced object repeats pages.
+        stored.dedup_by_key(|(position, _)| *position);
+        unresolved_positions.retain(|it| stored.binary_search_by_key(it, |hit| hit.0).is_err());
+        MemoryLookup { stored, unresolved_positions }
+    }
+
+    /// Returns whether one of `blocks` can change the hits of `position`.
+    pub fn needs_blocks(&self, position: u32, blocks: BlockRange) -> bool {
+        self.settlement_hits.needs_blocks(self.lookup.target, position, [blocks.first, blocks.last])
+    }
+
+    /// Passes sorted subsets of `candidates` to `resolve`, until no other one can change the hits.
+    pub fn resolve_in_rounds<E>(
+        &mut self,
+        candidates: &[Candidate],
+        mut resolve: impl FnMut(&mut Self, &[Candidate]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if matches!(self.lookup.target, LookupTarget::Record) {
+            return resolve(self, candidates);
+        }
+        let (mut candidates, mut block_count) = (candidates.to_vec(), 1);
+        candidates.sort_unstable_by_key(|candidate| (candidate.position, candidate.block));
+        if matches!(self.lookup.target, LookupTarget::LastCommit) {
+            candidates.reverse();
+        }
+        loop {
+            candidates.retain(|&Candidate { block, position, .. }| {
+                position.is_none_or(|it| self.needs_blocks(it, BlockRange::from_block(block)))
+            });
+            if candidates.is_empty() {
+                return Ok(());
+            }
+            let (mut round, mut remainder) = (Vec::new(), Vec::new());
+            for group in candidates.chunk_by(|left, right| left.position == right.position) {
+                let count = group[0].position.map_or(group.len(), |_| block_count.min(group.len()));
+                round.extend(&group[..count]);
+                remainder.extend(&group[count..]);
+            }
+            round.sort_unstable();
+            resolve(self, &round)?;
+            (candidates, block_count) = (remainder, MAX_ROUND_BLOCK_COUNT.min(2 * block_count));
+        }
+    }
+
+    /// Removes the queries that a hit has answered, and the lists that are then empty. No block after
+    /// a parent's hit may be unsearched.
     fn remove_found_queries(&self, lists: &mut Vec<QueryList>) {
-        let positions = self.hits.iter().map(|hit| hit.0);
-        let mut positions =
-            Vec::from_iter(positions.filter(|&it| !self.ids[it as usize].is_family()));
+        let mut positions = match self.lookup.target {
+            LookupTarget::Record => Vec::from_iter(self.hits.iter().map(|hit| hit.0)),
+            LookupTarget::LastCommit => self.settlement_hits.iter_positions().collect(),
+            LookupTarget::Settlements(..) => return,
+        };
         positions.sort_unstable();
         lists.iter_mut().for_each(|list| list.remove_positions(&positions));
         lists.retain(|list| !list.get_queries().is_empty());
@@ -452,6 +502,17 @@ impl<'a> CandidateResolver<'a> {
         get_block: impl Fn(BlockNumber) -> &'b EncodedBlock,
         verifies_pages: bool,
     ) -> Result<(), DecodeError> {
+        self.resolve_in_rounds(candidates, |resolver, candidates| {
+            resolver.search_encoded_blocks(candidates, &get_block, verifies_pages)
+        })
+    }
+
+    fn search_encoded_blocks<'b>(
+        &mut self,
+        candidates: &[Candidate],
+        get_block: impl Fn(BlockNumber) -> &'b EncodedBlock,
+        verifies_pages: bool,
+    ) -> Result<(), DecodeError> {
         let groups = Vec::from_iter(group_by_block(candidates).map(|group| {
             let encoded = get_block(group[0].block);
             prefetch_lines(&encoded.header);
@@ -464,7 +525,9 @@ impl<'a> CandidateResolver<'a> {
                 pages.push((encoded, page_index, group));
             }
         }
-        self.hits.reserve(candidates.len().min(self.ids.len()));
+        if matches!(self.lookup.target, LookupTarget::Record) {
+            self.hits.reserve(candidates.len().min(self.lookup.ids.len()));
+        }
         for &(encoded, page_index, group) in
             iter_prefetched(&pages, |&(it, index, _)| it.get_section(it.header.pages[index]))
         {
@@ -483,21 +546,16 @@ impl<'a> CandidateResolver<'a> {
         candidates: &[Candidate],
     ) -> Result<(), DecodeError> {
         let block = candidates[0].block;
-        if candidates.len() > PAGE_OPERATION_COUNT
+        if !matches!(self.lookup.target, LookupTarget::Record)
+            || candidates.len() > PAGE_OPERATION_COUNT
+            || candidates.len() > 1 && page.get_row_count() > MAX_SCANNED_ROW_COUNT
             || candidates.iter().any(|candidate| candidate.position.is_none())
         {
             return self.search_by_row(page, block);
         }
         for position in candidates.iter().filter_map(|candidate| candidate.position) {
-            let id = self.ids[position as usize];
-            if id.is_family() {
-                let is_member = |&(_, row_id): &(_, PaymentId)| row_id.to_lookup_id() == id;
-                for (row_index, member) in
-                    Vec::from_iter(page.iter_ids().enumerate().filter(is_member))
-                {
-                    self.hits.push((position, page.decode_record(row_index, member, block)?));
-                }
-            } else if let Some(row_index) = page.find_index(id) {
+            let id = self.lookup.ids[position as usize];
+            if let Some(row_index) = page.find_index(id) {
                 self.hits.push((position, page.decode_record(row_index, id, block)?));
             }
         }
@@ -507,17 +565,49 @@ impl<'a> CandidateResolver<'a> {
     /// The hash of stored IDs is fixed, so a caller can put a whole block into one page. A scan of
     /// that page for each ID would take quadratic time.
     fn search_by_row(&mut self, mut page: Page, block: BlockNumber) -> Result<(), DecodeError> {
+        for (row_index, id) in Vec::from_iter(page.iter_ids().enumerate()) {
+            let queried_id = match self.lookup.target {
+                LookupTarget::Record => Some(id),
+                LookupTarget::LastCommit if page.find_refusal(row_index).is_some() => None,
+                _ => page.find_parent(row_index, id)?,
+            };
+            if let Some(queried_id) = queried_id {
+                self.add_hits(queried_id, || page.decode_record(row_index, id, block))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches a block without its pages.
+    pub fn search_block(&mut self, decided: &DecidedBlock) {
+        for record in decided.iter_records() {
+            let queried_id = match self.lookup.target {
+                LookupTarget::Record => Some(record.id),
+                _ => record.body.get_settlement().map(|settlement| settlement.parent),
+            };
+            if let Some(queried_id) = queried_id {
+                let get_record = || Ok::<_, Infallible>(record.to_stored_operation(decided.block));
+                let Ok(()) = self.add_hits(queried_id, get_record);
+            }
+        }
+    }
+
+    /// Adds a record for each position of `queried_id`.
+    fn add_hits<E>(
+        &mut self,
+        queried_id: PaymentId,
+        mut get_record: impl FnMut() -> Result<StoredOperation, E>,
+    ) -> Result<(), E> {
         let sorted_ids = self.sorted_ids.get_or_init(|| {
-            let mut ids: Vec<_> = self.ids.iter().copied().zip(0..).collect();
+            let mut ids: Vec<_> = self.lookup.ids.iter().copied().zip(0..).collect();
             ids.sort_unstable();
             ids
         });
-        for (row_index, id) in Vec::from_iter(page.iter_ids().enumerate()) {
-            for queried_id in id.iter_matching_ids() {
-                let tail = &sorted_ids[sorted_ids.partition_point(|entry| entry.0 < queried_id)..];
-                for &(_, position) in tail.iter().take_while(|entry| entry.0 == queried_id) {
-                    self.hits.push((position, page.decode_record(row_index, id, block)?));
-                }
+        let tail = &sorted_ids[sorted_ids.partition_point(|entry| entry.0 < queried_id)..];
+        for &(_, position) in tail.iter().take_while(|entry| entry.0 == queried_id) {
+            match self.lookup.target {
+                LookupTarget::Record => self.hits.push((position, get_record()?)),
+                target => self.settlement_hits.add_record(target, position, get_record()?),
             }
         }
         Ok(())
@@ -578,4 +668,66 @@ fn group_by_page<'a>(
         .chunk_by(move |left, right| select_page(left) == select_page(right))
         .map(move |group| (select_page(&group[0]), group));
     all_pages.map(|page_index| (page_index, &candidates[..1])).chain(groups)
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_types::*;
+
+    use super::*;
+    use crate::history::key::{IdHash, IndexEntry};
+    use crate::{HistoryOptions, MemoryDisk, Store};
+
+    /// Block 1 has a dense range, and block 2 the index entries of disk format 3. Each block has a
+    /// commit and a refusal of each of two parents in one family.
+    #[test]
+    fn settlements_that_are_indexed_by_family_are_found() {
+        let options =
+            HistoryOptions { recent_block_count: 0, recent_file_bytes: 0, ..Default::default() };
+        let (store, _) =
+            Store::new(Arc::new(MemoryDisk::new(0)), options).open_shard(ShardId(0)).unwrap();
+        let parents = [PaymentId(7), PaymentId(7).derive_settlement_id(PaymentId(0))];
+        let mut records = Vec::new();
+        for (number, window) in [(1, KeyRange::FULL), (2, KeyRange::EMPTY), (3, KeyRange::EMPTY)] {
+            let block = BlockNumber(number);
+            let mut decided = DecidedBlock { block, ..DecidedBlock::default() };
+            for index in 0..4 {
+                let key = PaymentId(u128::from(number) * 4 + index as u128);
+                let Operation { id, body } =
+                    Settlement::new(parents[index % 2], key, SettlementAction::Void)
+                        .into_operation();
+                let refusal = (index >= 2)
+                    .then_some(Refusal { reason: RefusalReason::AccountFrozen, account: None });
+                let (body, actor) = ((&body).into(), ActorId::NONE);
+                decided.push_record(RecordView { id, body, refusal, actual_legs: None, actor });
+                records.push(decided.get_stored_operation(index));
+            }
+            let mut encoded = MemoryBlock::encode(&decided, window);
+            if number == 2 {
+                let id = parents[1];
+                encoded.outliers = vec![IndexEntry::new(id, IdHash::new(id), block); 4];
+            }
+            store.lock_state().extend_history(Some(encoded), block);
+            store.flush_blocks(block).unwrap();
+
+            let find_records = |ids: &[PaymentId], target| {
+                let hits =
+                    store.find_operations_in_range(Lookup { ids, target }, BlockNumber(1)..=block);
+                Vec::from_iter(hits.unwrap().into_iter().map(|hit| hit.1))
+            };
+            let ids = Vec::from_iter(records.iter().map(|it| it.operation.id));
+            assert_eq!(find_records(&ids, LookupTarget::Record), records);
+            assert_eq!(find_records(&ids[..1], LookupTarget::Record), records[..1]);
+            let commits = &records[records.len() - 4..][..2];
+            assert_eq!(find_records(&parents, LookupTarget::LastCommit), commits);
+            assert_eq!(find_records(&parents[..1], LookupTarget::LastCommit), commits[..1]);
+            let mut expected = Vec::from_iter(records.iter().step_by(2).cloned());
+            expected.sort_by_key(SettlementPosition::from_record);
+            let range = SettlementRange { cursor: None, limit: 100 };
+            assert_eq!(
+                find_records(&parents[..1], LookupTarget::Settlements(range, None)),
+                expected
+            );
+        }
+    }
 }

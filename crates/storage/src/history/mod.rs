@@ -9,6 +9,8 @@
 //! - Any other ID is an *outlier*, and is found through the [`index`], a log-structured merge tree
 //!   that is derived from the segments and can be rebuilt from them.
 //!
+//! A settlement is an outlier with two index entries: for its ID, and for its parent. See [`key`].
+//!
 //! While lookups need them, flushed blocks are also [`retained`] in memory.
 //!
 //! See `journal/history-store.md` for the alternatives and the measurements.
@@ -52,6 +54,7 @@ mod snapshot;
 mod sort;
 mod state;
 mod tail;
+mod target;
 mod version_check;
 mod window_index;
 
@@ -76,6 +79,7 @@ pub use self::shard::ShardStore;
 use self::shard::WeakShardStore;
 pub use self::snapshot::{SnapshotArchiveUse, SnapshotProgress, SnapshotReceiver};
 pub use self::tail::decode_tail_section;
+pub use self::target::{Lookup, LookupTarget};
 use crate::disk::RecentFileCache;
 use crate::{Disk, ObjectStore, StorageError};
 

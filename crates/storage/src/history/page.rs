@@ -14,7 +14,9 @@
 mod annotations;
 mod encoder;
 
-use mergeledger_protocol::body::{decode_body, decode_body_into, skip_body};
+use mergeledger_protocol::body::{
+    decode_body, decode_body_into, decode_settlement_parent, skip_body,
+};
 use mergeledger_protocol::{DecodeError, decode_prefix};
 use mergeledger_types::{AccountId, AssetId, BlockNumber, Body, DecidedBlock, Leg};
 use mergeledger_types::{Operation, OperationRow, PaymentId, RecordView, Refusal, StoredOperation};
@@ -177,13 +179,33 @@ impl<'a> Page<'a> {
                 .into(),
             Some(extended_index) => decode_body(&mut self.find_body(extended_index)?)?,
         };
-        let found = self.refusals.binary_search_by_key(&index, |entry| entry.0 as usize);
         let actual_legs = self.annotations.find_actual_legs(index)?;
         let (actual_legs, actor) = (actual_legs.as_deref(), self.annotations.get_actor(index));
-        let refusal = found.ok().map(|found| self.refusals[found].1);
+        let refusal = self.find_refusal(index);
         let record = RecordView { id, body: (&body).into(), refusal, actual_legs, actor };
         let (outcome, actual_legs) = (record.get_outcome(block), actual_legs.map(Box::from));
         Ok(StoredOperation { operation: Operation { id, body }, outcome, actual_legs, actor })
+    }
+
+    pub fn find_refusal(&self, index: usize) -> Option<Refusal> {
+        let found = self.refusals.binary_search_by_key(&index, |entry| entry.0 as usize);
+        found.ok().map(|found| self.refusals[found].1)
+    }
+
+    /// Returns the parent of the record at `index`, which must have `id`, if it is a settlement.
+    pub fn find_parent(
+        &mut self,
+        index: usize,
+        id: PaymentId,
+    ) -> Result<Option<PaymentId>, DecodeError> {
+        match index.checked_sub(self.plain_count).filter(|_| id.is_settlement()) {
+            Some(extended_index) => decode_settlement_parent(self.find_body(extended_index)?),
+            None => Ok(None),
+        }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.plain_count + self.extended_count
     }
 
     /// Returns the index of the operation with this ID. The plain transfers come first.

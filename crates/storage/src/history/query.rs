@@ -5,21 +5,29 @@ use mergeledger_types::{BlockNumber, PaymentId};
 use super::candidates::Candidate;
 use super::dense_range::find_densest_window;
 use super::filter::visit_filter_matches;
-use super::key::{IdHash, KeyRange, compute_index_key, get_id_key};
+use super::key::{IdHash, KeyRange, PageHash, SettlementKey, compute_index_key, get_id_key};
 use super::sort::sort_by_key;
+use super::target::{Lookup, LookupTarget};
 
 #[derive(Clone, Copy)]
 pub(super) struct Query {
     /// The ID, or its index key.
     pub key: u128,
     pub hash: IdHash,
+    pub page_hash: PageHash,
     /// The position of the ID in the caller's list.
     pub position: u32,
 }
 
 impl Query {
+    #[inline(always)]
+    pub fn new(id: PaymentId, position: u32) -> Self {
+        let hash = IdHash::new(id);
+        Self { key: get_id_key(id), hash, page_hash: hash.to_page_hash(), position }
+    }
+
     pub fn create_candidate(&self, block: BlockNumber) -> Candidate {
-        Candidate { block, hash: Some(self.hash), position: Some(self.position) }
+        Candidate { block, hash: Some(self.page_hash), position: Some(self.position) }
     }
 }
 
@@ -34,10 +42,11 @@ pub(super) struct QueryList {
 impl QueryList {
     const MAX_SCAN_COUNT: u32 = 12;
 
-    /// Returns the largest cluster of `ids`, and all the others. The cluster has narrow bounds
+    /// Returns the largest cluster of the IDs, and all the others. The cluster has narrow bounds
     /// however many random or clock-skewed IDs there are.
     /// It omits the IDs outside `range`.
-    pub fn split_ids(ids: &[PaymentId], range: KeyRange) -> [Self; 2] {
+    pub fn split_ids(lookup: Lookup, range: KeyRange) -> [Self; 2] {
+        let ids = &*lookup.list_page_ids();
         let (mut cluster, mut others) = (Self::new(Self::MAX_SCAN_COUNT), Self::new(1));
         if ids.iter().any(|&id| range.contains_key(get_id_key(id))) {
             let window = find_densest_window(ids, |id| id.0);
@@ -46,15 +55,16 @@ impl QueryList {
             for (position, &id) in
                 (0..).zip(ids).filter(|&(_, &id)| range.contains_key(get_id_key(id)))
             {
-                match window.contains_key(get_id_key(id)) {
-                    true => cluster.push_id(id, position),
-                    false => others.push_id(id, position),
-                }
+                let list = match window.contains_key(get_id_key(id)) {
+                    true => &mut cluster,
+                    false => &mut others,
+                };
+                list.push_id(id, position, lookup);
             }
         }
         // Among random IDs, one is a cluster by itself. Each list costs a pass over all runs.
-        if let ([query], false) = (&cluster.queries[..], others.queries.is_empty()) {
-            others.bounds.include_key(query.key);
+        if cluster.has_single_key() && !others.queries.is_empty() {
+            others.bounds.include_range(cluster.bounds);
             others.queries.append(&mut cluster.queries);
         }
         [cluster, others]
@@ -64,10 +74,31 @@ impl QueryList {
         Self { queries: Vec::new(), bounds: KeyRange::EMPTY, remaining_scan_count }
     }
 
+    /// `page_id` is at `position` of [`Lookup::list_page_ids`].
     #[inline(always)]
-    fn push_id(&mut self, id: PaymentId, position: u32) {
-        self.bounds.include_key(get_id_key(id));
-        self.queries.push(Query { key: get_id_key(id), hash: IdHash::new(id), position });
+    fn push_id(&mut self, page_id: PaymentId, position: u32, lookup: Lookup) {
+        use SettlementKey::{Commit, Id, Refusal, UnknownParent};
+        let query = Query::new(page_id, position);
+        self.bounds.include_key(query.key);
+        self.queries.push(query);
+        if !page_id.is_settlement() {
+            return;
+        }
+        let id = lookup.ids[position as usize];
+        let keys: &[_] = match lookup.target {
+            LookupTarget::Record => &[(Id, id)],
+            LookupTarget::LastCommit => &[(Commit, id), (UnknownParent, page_id)],
+            LookupTarget::Settlements(..) => {
+                &[(Commit, id), (Refusal, id), (UnknownParent, page_id)]
+            }
+        };
+        let hashes = keys.iter().map(|&(key, id)| IdHash::from_settlement_key(key, id));
+        self.queries.extend(hashes.map(|hash| Query { hash, ..query }));
+    }
+
+    /// Returns whether all queries are of one ID, or of one family.
+    pub fn has_single_key(&self) -> bool {
+        self.bounds.first == self.bounds.last
     }
 
     /// Returns a sorted list with each ID's index key.

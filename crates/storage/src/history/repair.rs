@@ -218,7 +218,7 @@ fn find_unindexed_id_range(
     let ids = Vec::from_iter(decided.operations.get_rows().iter().map(|row| row.id));
     let mut candidates = CandidateList::default();
     if let Some(run) = view.runs.iter().find(|run| run.blocks.contains_block(decided.block)) {
-        for list in QueryList::split_ids(&ids, KeyRange::FULL) {
+        for list in QueryList::split_ids((&ids).into(), KeyRange::FULL) {
             run.create_reader(files)
                 .collect_candidates(&list.to_index_queries(), &mut candidates)?;
         }

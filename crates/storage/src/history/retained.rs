@@ -165,7 +165,7 @@ mod tests {
     use mergeledger_types::{Body, DecidedBlock, Operation, PaymentId};
 
     use super::*;
-    use crate::history::key::{IdHash, KeyRange};
+    use crate::history::key::KeyRange;
 
     /// Flushes each block by itself, after a hit in block 0.
     fn retain_blocks(block_count: u64, get_id: impl Fn(u64) -> PaymentId) -> RetainedBlocks {
@@ -180,16 +180,15 @@ mod tests {
     }
 
     fn count_candidates(retained: &RetainedBlocks, id: PaymentId) -> Option<usize> {
-        let (query, mut candidates) =
-            (Query { key: id.0, hash: IdHash::new(id), position: 0 }, CandidateList::default());
+        let (query, mut candidates) = (Query::new(id, 0), CandidateList::default());
         let blocks = BlockNumber(1)..=BlockNumber(u64::MAX);
         (retained.collect_candidates(&[query], &blocks, &mut candidates))
             .then(|| candidates.into_sorted_candidates().len())
     }
 
     #[test]
-    fn family_is_found_in_every_block_or_is_left_to_the_files() {
-        let get_id = |number: u64| PaymentId(7).derive_settlement_id(PaymentId(number.into()));
+    fn repeated_hash_is_found_in_every_block_or_is_left_to_the_files() {
+        let get_id = |_| PaymentId(7);
         assert_eq!(count_candidates(&retain_blocks(100, get_id), get_id(1)), Some(100));
         assert_eq!(count_candidates(&retain_blocks(2_000, get_id), get_id(1)), None);
     }

@@ -5,13 +5,13 @@
 
 use std::{cell::OnceCell, ops::RangeInclusive};
 
-use mergeledger_types::{BlockNumber, PaymentId};
+use mergeledger_types::BlockNumber;
 
 use super::archive::screen_catalog;
 use super::candidates::Candidate;
 use super::files::{FileKind, ShardFiles};
 use super::key::{KeyRange, get_id_key};
-use super::lookup::{CandidateResolver, PageSelection};
+use super::lookup::{CandidateResolver, MemoryLookup, PageSelection};
 use super::page::Page;
 use super::part::{Part, StoredBlock};
 use super::query::{Query, QueryList, probe_filter};
@@ -56,14 +56,15 @@ impl<'a> Screening<'a> {
         }
     }
 
-    /// Returns the resolver, and the position of each of `ids` that an unsearched section may hold.
-    pub fn into_results(mut self, ids: &[PaymentId]) -> (CandidateResolver<'a>, Vec<u32>) {
+    pub fn into_lookup(mut self) -> MemoryLookup {
         if !self.skipped_range.is_empty() {
-            let skipped =
-                (0..).zip(ids).filter(|(_, id)| self.skipped_range.contains_key(get_id_key(**id)));
+            let ids = self.resolver.get_lookup().list_page_ids();
+            let skipped = (0..)
+                .zip(&*ids)
+                .filter(|(_, id)| self.skipped_range.contains_key(get_id_key(**id)));
             self.positions.extend(skipped.map(|(position, _)| position));
         }
-        (self.resolver, self.positions)
+        self.resolver.into_lookup(self.positions)
     }
 
     pub fn screen_flushed_blocks(&mut self, view: &View, mut list: QueryList) {

@@ -13,7 +13,7 @@ use super::export::{
 };
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index_rebuild::find_rebuildable_run;
-use super::lookup::{self, MemoryLookup};
+use super::lookup::{self, CandidateResolver, MemoryLookup};
 use super::maintenance::{
     Maintenance, compute_backlog_bytes_through, compute_flush_backlog_bytes, plan_flush,
 };
@@ -22,6 +22,7 @@ use super::repair::RepairState;
 use super::segment::Segment;
 use super::segment_merge::run_segment_merge_step;
 use super::state::{HistoryState, View};
+use super::target::Lookup;
 use crate::StorageError;
 
 /// All methods may run concurrently. The methods that write files wait for each other, and a
@@ -89,8 +90,7 @@ impl ShardStore {
     }
 
     /// Returns the position in `ids` and the record of each ID that was decided in a block up to
-    /// `last_block`, sorted by position. The ID of a family finds all its settlements. Any other
-    /// ID that a fault has stored twice may be found only once.
+    /// `last_block`, sorted by position. An ID that is stored twice is found once.
     pub fn find_operations(
         &self,
         ids: &[PaymentId],
@@ -107,70 +107,59 @@ impl ShardStore {
         view.retained.record_hits(stored.iter().map(|hit| hit.1.outcome.get_block()));
     }
 
-    /// Like [`Self::find_operations`], but reads no segment or index run outside `blocks`.
-    pub fn find_operations_in_range(
+    /// Like [`Self::find_operations`], but has any target, and reads no segment or index run outside
+    /// `blocks`.
+    pub fn find_operations_in_range<'a>(
         &self,
-        ids: &[PaymentId],
+        lookup: impl Into<Lookup<'a>>,
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
         if !self.0.files.has_index {
-            return self.scan_operations(ids, blocks);
+            return self.scan_operations(lookup.into(), blocks);
         }
-        let (lookup, loss) = self.find_intact_operations(ids, blocks)?;
+        let (lookup, loss) = self.find_intact_operations(lookup, blocks)?;
         loss.map_or(Ok(lookup.stored), Err)
     }
 
     /// Like [`Self::find_operations_in_range`], but reads all of `blocks` instead of the index.
     fn scan_operations(
         &self,
-        ids: &[PaymentId],
+        lookup: Lookup,
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<Vec<(u32, StoredOperation)>, StorageError> {
         const STEP_OPERATION_COUNT: usize = 1 << 16;
-        let mut records =
-            std::collections::BTreeMap::from_iter(ids.iter().map(|&id| (id, Vec::new())));
+        let mut resolver = CandidateResolver::new(lookup);
         let (mut first_block, last_block) = blocks.into_inner();
         while first_block <= last_block.min(self.get_last_block()) {
             let (blocks, covered_block) =
                 self.read_blocks(first_block, last_block, STEP_OPERATION_COUNT)?;
-            for decided in blocks {
-                for (index, row) in decided.operations.get_rows().iter().enumerate() {
-                    for id in row.id.iter_matching_ids() {
-                        if let Some(matches) = records.get_mut(&id) {
-                            matches.push(decided.get_stored_operation(index));
-                        }
-                    }
-                }
-            }
+            blocks.iter().for_each(|decided| resolver.search_block(decided));
             first_block = covered_block + 1;
         }
-        Ok((0..)
-            .zip(ids)
-            .flat_map(|(position, id)| records[id].iter().map(move |it| (position, it.clone())))
-            .collect())
+        Ok(resolver.into_lookup(Vec::new()).stored)
     }
 
     /// Like [`Self::find_operations_in_range`], but a missing or corrupt archive object leaves only the
     /// IDs unresolved that it may hold. Its error is returned with them.
-    pub fn find_intact_operations(
+    pub fn find_intact_operations<'a>(
         &self,
-        ids: &[PaymentId],
+        lookup: impl Into<Lookup<'a>>,
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
-        let (hits, archive_search) =
-            self.read_view(|files, view| lookup::find_operations(files, view, ids, blocks))?;
-        archive_search.read_operations(&self.0.files, ids, hits)
+        let (resolver, archive_search) = self
+            .read_view(|files, view| lookup::find_operations(files, view, lookup.into(), blocks))?;
+        archive_search.read_operations(&self.0.files, resolver)
     }
 
     /// Answers as much of [`Self::find_operations_in_range`] as it can without reading the archive.
-    pub fn find_local_operations(
+    pub fn find_local_operations<'a>(
         &self,
-        ids: &[PaymentId],
+        lookup: impl Into<Lookup<'a>>,
         blocks: RangeInclusive<BlockNumber>,
     ) -> Result<MemoryLookup, StorageError> {
-        let (stored, archive_search) =
-            self.read_view(|files, view| lookup::find_operations(files, view, ids, blocks))?;
-        Ok(MemoryLookup::new(ids, stored, archive_search.list_positions(ids)))
+        let (resolver, archive_search) = self
+            .read_view(|files, view| lookup::find_operations(files, view, lookup.into(), blocks))?;
+        Ok(archive_search.into_local_lookup(resolver))
     }
 
     /// After a lookup has failed on a corrupt file, returns the sorted positions of IDs that need an
@@ -187,13 +176,13 @@ impl ShardStore {
     }
 
     /// Answers as much of [`Self::find_operations_in_range`] as it can without reading a file.
-    pub fn find_operations_in_memory(
+    pub fn find_operations_in_memory<'a>(
         &self,
-        ids: &[PaymentId],
+        lookup: impl Into<Lookup<'a>>,
         blocks: RangeInclusive<BlockNumber>,
     ) -> MemoryLookup {
         let view = self.lock_state().view.clone();
-        lookup::find_operations_in_memory(&self.0.files, &view, ids, blocks)
+        lookup::find_operations_in_memory(&self.0.files, &view, lookup.into(), blocks)
     }
 
     /// Returns the timestamp of `block`, unless it is empty.

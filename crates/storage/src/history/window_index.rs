@@ -90,7 +90,7 @@ impl WindowIndex {
             (self.counted_block, self.probe_counts) =
                 (newest.get_block(), [0, self.probe_counts[0]]);
         }
-        let max_probe_count = PROBES_PER_INSERTION * newest.get_id_count().max(query_count);
+        let max_probe_count = PROBES_PER_INSERTION * newest.get_hash_count().max(query_count);
         self.probe_counts[0] += PROBES_PER_BLOCK * blocks.len();
         for block in blocks.iter().rev() {
             if self.probe_counts[0] > max_probe_count {
@@ -138,7 +138,7 @@ impl WindowIndex {
                     last.insert_block(block)
                 }
                 _ => {
-                    let id_count = memory_blocks.iter().map(|block| block.get_id_count()).sum();
+                    let id_count = memory_blocks.iter().map(|block| block.get_hash_count()).sum();
                     self.generations.push_mut(Generation::new(id_count)).insert_block(block)
                 }
             }
@@ -162,12 +162,12 @@ impl Generation {
     }
 
     fn has_room(&self, block: &MemoryBlock) -> bool {
-        self.free_id_count >= block.get_id_count() && self.blocks.len() <= u16::MAX.into()
+        self.free_id_count >= block.get_hash_count() && self.blocks.len() <= u16::MAX.into()
     }
 
     fn insert_block(&mut self, block: &MemoryBlock) {
         assert!(self.has_room(block), "the generation has no room for block {}", block.get_block());
-        self.load_buckets(block.get_id_count());
+        self.load_buckets(block.get_hash_count());
         let (block_index, bucket_count) = (self.blocks.len() as u16, self.buckets.len());
         for hash in block.collect_hashes() {
             let bucket = &mut self.buckets[hash.select_bucket(bucket_count)];
@@ -176,7 +176,7 @@ impl Generation {
             bucket.filter |= get_bucket_mask(hash);
             bucket.head = self.entries.len() as EntryLink;
         }
-        self.free_id_count -= block.get_id_count();
+        self.free_id_count -= block.get_hash_count();
         self.blocks.push(block.get_block());
     }
 
@@ -307,8 +307,7 @@ mod tests {
         lag: usize,
         ids: impl Iterator<Item = PaymentId>,
     ) -> Vec<(u64, u128)> {
-        let queries =
-            Vec::from_iter(ids.map(|id| Query { key: id.0, hash: IdHash::new(id), position: 0 }));
+        let queries = Vec::from_iter(ids.map(|id| Query::new(id, 0)));
         let searched = &blocks[blocks.len().saturating_sub(lag)..];
         let mut probes = Vec::new();
         index.record_lookup(blocks, searched, queries.len(), KeyRange::FULL);

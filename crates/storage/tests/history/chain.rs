@@ -29,6 +29,7 @@ pub enum IdKind {
     /// Of one of the payments from 0 to `parent_count`, exclusive.
     Settlement {
         parent_count: u128,
+        refusal_percent: u32,
     },
 }
 
@@ -93,6 +94,10 @@ impl Chain {
             DecidedBlock { block, timestamp_micros: millis * 1000, ..Default::default() };
         while decided.operations.len() < operation_count {
             let kind = *kinds.choose(&mut self.random).unwrap();
+            if let IdKind::Settlement { parent_count, refusal_percent } = kind {
+                self.push_refund(&mut decided, parent_count, refusal_percent);
+                continue;
+            }
             let id = self.generate_id(kind, millis);
             if !self.used_ids.insert(id) {
                 continue;
@@ -106,6 +111,27 @@ impl Chain {
         }
         self.blocks.push(decided);
         self.get_block(block)
+    }
+
+    fn push_refund(
+        &mut self,
+        decided: &mut DecidedBlock,
+        parent_count: u128,
+        refusal_percent: u32,
+    ) {
+        let parent = PaymentId(self.random.random_range(0..parent_count));
+        let action = SettlementAction::create_refund(Some(1));
+        let settlement = Settlement::new(parent, PaymentId(self.random.random()), action);
+        let Operation { id, body } = settlement.into_operation();
+        let refusal = (self.random.random_ratio(refusal_percent, 100))
+            .then_some(Refusal { reason: RefusalReason::AccountFrozen, account: None });
+        let (from, to) = (self.generate_account(), self.generate_account());
+        let legs = [Leg { from, to, amount: 1, asset: AssetId(1) }];
+        let actual_legs = refusal.is_none().then_some(&legs[..]);
+        if self.used_ids.insert(id) {
+            let (body, actor) = ((&body).into(), ActorId::NONE);
+            decided.push_record(RecordView { id, body, refusal, actual_legs, actor });
+        }
     }
 
     fn generate_id(&mut self, kind: IdKind, block_millis: u64) -> PaymentId {
@@ -126,9 +152,7 @@ impl Chain {
                 if bits.is_multiple_of(2) { offset } else { u128::MAX - offset }
             }
             IdKind::SharedLowHalf => create_timed_id(millis) >> 64 << 64,
-            IdKind::Settlement { parent_count } => {
-                PaymentId(bits % parent_count).derive_settlement_id(PaymentId(bits)).0
-            }
+            IdKind::Settlement { .. } => unreachable!("the ID derives from the body"),
         })
     }
 

@@ -16,4 +16,5 @@ mod replica;
 mod retained;
 mod scrub;
 mod segments;
+mod settlements;
 mod snapshot;

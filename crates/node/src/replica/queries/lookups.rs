@@ -28,11 +28,7 @@ pub(super) fn answer_new_lookups(
         end += ids.len() as u32;
         let mut records = vec![None; ids.len()];
         while let Some((position, record)) = hits.next_if(|hit| hit.0 < end) {
-            let index = (position - start) as usize;
-            // The ID of a family finds its settlements, but has no record itself.
-            if record.operation.id == ids[index] {
-                records[index] = Some(record);
-            }
+            records[(position - start) as usize] = Some(record);
         }
         let count_unresolved = |end| lookup.unresolved_positions.partition_point(|&it| it < end);
         (count_unresolved(start) == count_unresolved(end)).then_some(Answer::Payments(records))

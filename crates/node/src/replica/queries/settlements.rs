@@ -1,40 +1,43 @@
 //! The answer to `Query::ReadSettlements`, which history alone determines.
 
-use std::collections::BTreeMap;
-
-use mergeledger_storage::{ShardStore, StorageError};
+use mergeledger_storage::{LookupTarget, ShardStore, StorageError};
 use mergeledger_types::{
-    BlockNumber, Body, FamilyRecords, ParentState, PaymentId, PaymentSettlements, StoredOperation,
+    BlockNumber, Body, FamilyRecords, ParentState, PaymentId, PaymentSettlements, Scope,
+    SettlementRange, StoredOperation,
 };
 
+use super::partial_lookup::PartialLookup;
 use crate::ingest::may_have_legacy_settlements;
 
-/// `records` must include those of `ids` and of their families.
+/// Returns the searches for `range`. One more settlement than its limit shows whether the list goes on.
+pub(super) fn list_targets(range: SettlementRange, scope: Option<&Scope>) -> Vec<LookupTarget<'_>> {
+    let extended_range = SettlementRange { limit: range.limit + 1, ..range };
+    let list = (range.limit > 0).then_some(LookupTarget::Settlements(extended_range, scope));
+    [LookupTarget::Record, LookupTarget::LastCommit].into_iter().chain(list).collect()
+}
+
+/// `lookup` must be complete for [`list_targets`].
 pub(super) fn read_settlements(
     store: &ShardStore,
     ids: &[PaymentId],
-    records: &FamilyRecords,
+    limit: u32,
+    lookup: &PartialLookup,
     legacy_end_block: BlockNumber,
 ) -> Result<Vec<Option<PaymentSettlements>>, StorageError> {
-    let mut settlements_by_parent = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for record in records.iter_records() {
-        let Some(settlement) = record.to_view().body.get_settlement() else { continue };
-        let count = settlement.parent_state.as_ref().map(|state| state.settlement_count);
-        let order = (record.outcome.get_block(), count, record.operation.id);
-        settlements_by_parent.entry(settlement.parent).or_default().insert(order, record);
-    }
-    let read_payment = |id: &PaymentId| {
-        let Some(payment) = records.find_record(*id) else { return Ok(None) };
-        let settlements = settlements_by_parent.get(id).into_iter().flat_map(BTreeMap::values);
-        Ok(Some(PaymentSettlements {
+    let read_payment = |&id: &PaymentId| {
+        let Some(payment) = lookup.iter_hits(0, id).next() else { return Ok(None) };
+        let mut list = PaymentSettlements {
             payment: payment.clone(),
-            state: match records.find_settled_state(*id) {
+            state: match FamilyRecords::new(lookup.iter_hits(1, id)).find_settled_state(id) {
                 None => read_initial_state(store, payment)?,
                 state => state,
             },
-            settlements: settlements.map(|&record| record.clone()).collect(),
+            settlements: lookup.iter_hits(2, id).cloned().collect(),
+            next_cursor: None,
             needs_legacy_state: may_have_legacy_settlements(payment, legacy_end_block),
-        }))
+        };
+        list.limit_settlements(limit);
+        Ok(Some(list))
     };
     ids.iter().map(read_payment).collect()
 }

@@ -1,10 +1,8 @@
 //! What the ledger and the ID window know about the parents of settlements.
 
 use mergeledger_executor::ShardLedger;
-use mergeledger_storage::StorageError;
-use mergeledger_types::{
-    BlockNumber, OperationTable, PaymentId, StoredOperation, list_parent_lookup_ids,
-};
+use mergeledger_storage::{Lookup, LookupTarget, StorageError};
+use mergeledger_types::{BlockNumber, OperationTable, PaymentId, StoredOperation};
 
 use super::Shard;
 use crate::ingest::LookupScope;
@@ -43,16 +41,21 @@ impl Shard {
     ) -> Result<Vec<StoredOperation>, StorageError> {
         let mut parents = Vec::from_iter(ledger.list_settlements(operations).map(|it| it.parent));
         ledger.retain_holds(&mut parents, false);
-        let ids = list_parent_lookup_ids(parents);
+        parents.sort_unstable();
+        parents.dedup();
+        let ids = parents;
         #[cfg(feature = "planted-bugs")]
         let ids = if is_planted(PlantedBug::ParentStateOmitsIdWindow) { Vec::new() } else { ids };
         if ids.is_empty() {
             return Ok(Vec::new());
         }
         let last_block = ledger.get_block();
-        let hits = self
-            .store
-            .find_operations_in_range(&ids, last_block.min(checked_block + 1)..=last_block)?;
-        Ok(hits.into_iter().map(|hit| hit.1).collect())
+        let (blocks, mut records) = (last_block.min(checked_block + 1)..=last_block, Vec::new());
+        for target in [LookupTarget::Record, LookupTarget::LastCommit] {
+            let lookup = Lookup { ids: &ids, target };
+            let hits = self.store.find_operations_in_range(lookup, blocks.clone())?;
+            records.extend(hits.into_iter().map(|hit| hit.1));
+        }
+        Ok(records)
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use mergeledger_types::{BlockNumber, PaymentId, StoredOperation};
+use mergeledger_types::BlockNumber;
 
 use super::catalog::{Catalog, CatalogEntry, select_in_blocks};
 use super::id_filter::IdFilter;
@@ -19,6 +19,7 @@ use crate::history::lookup::{CandidateResolver, MemoryLookup, PageSelection};
 use crate::history::page::Page;
 use crate::history::part::StoredBlock;
 use crate::history::query::{Query, QueryList, probe_filter};
+use crate::history::target::LookupTarget;
 
 /// With at most this many blocks per ID, their filters would cost more requests than they save.
 const MAX_UNFILTERED_BLOCK_COUNT: usize = 3;
@@ -104,9 +105,11 @@ impl ArchiveSearch {
         Ok(())
     }
 
-    /// Returns the positions in `ids` that the archive may hold, sorted.
-    pub fn list_positions(&self, ids: &[PaymentId]) -> Vec<u32> {
-        list_positions(self.probes.values(), ids)
+    /// Returns the local hits. Each position whose hits the archive may change is unresolved.
+    pub fn into_local_lookup(self, resolver: CandidateResolver) -> MemoryLookup {
+        let probes = self.probes.values().map(|probe| (probe, probe.entry.blocks));
+        let positions = list_positions(probes, &resolver);
+        resolver.into_lookup(positions)
     }
 
     /// The unresolved positions are those that a missing or corrupt object may hold. They come with
@@ -114,12 +117,20 @@ impl ArchiveSearch {
     pub fn read_operations(
         self,
         files: &ShardFiles,
-        ids: &[PaymentId],
-        local_hits: Vec<(u32, StoredOperation)>,
+        mut resolver: CandidateResolver,
     ) -> Result<(MemoryLookup, Option<StorageError>), StorageError> {
-        let (mut resolver, mut failed_probes, mut loss) =
-            (CandidateResolver::new(ids), Vec::new(), None);
-        for probe in self.probes.into_values() {
+        let (mut failed_probes, mut loss) = (Vec::new(), None);
+        let (mut probes, target) =
+            (Vec::from_iter(self.probes.into_values()), resolver.get_lookup().target);
+        if matches!(target, LookupTarget::LastCommit) {
+            probes.reverse();
+        }
+        for probe in probes {
+            if !matches!(target, LookupTarget::Record)
+                && list_positions([(&probe, probe.entry.blocks)], &resolver).is_empty()
+            {
+                continue;
+            }
             let source = EntrySource { files, file_id: probe.file_id, entry: &probe.entry };
             let mut range = self.blocks.intersect_range(probe.entry.blocks);
             while range.first <= range.last {
@@ -129,7 +140,7 @@ impl ArchiveSearch {
                     Err(error) if error.is_object_loss() => {
                         let mut probe = probe.clone();
                         probe.index_candidates.retain(|it| prefix.contains_block(it.block));
-                        failed_probes.push(probe);
+                        failed_probes.push((probe, prefix));
                         loss.get_or_insert(error);
                     }
                     result => result?,
@@ -137,9 +148,8 @@ impl ArchiveSearch {
                 range.first = prefix.last + 1;
             }
         }
-        let mut stored = local_hits;
-        stored.extend(resolver.into_hits());
-        let lookup = MemoryLookup::new(ids, stored, list_positions(failed_probes.iter(), ids));
+        let positions = list_positions(failed_probes.iter().map(|it| (&it.0, it.1)), &resolver);
+        let lookup = resolver.into_lookup(positions);
         let loss = loss.filter(|_| !lookup.unresolved_positions.is_empty());
         Ok((lookup, loss))
     }
@@ -176,34 +186,51 @@ impl EntryProbe {
                 candidates.probe_block(header, &self.dense_queries, KeyRange::FULL, &[]);
             }
         }
-        let candidates = candidates.into_sorted_candidates();
-        let pages = PageSelection::new(blocks, &candidates);
-        reader.visit_sections(&pages.extents, |index, page| {
-            let (format, group) = pages.candidates[index];
-            let result =
-                Page::parse(format, page).and_then(|page| resolver.search_page(page, group));
-            result.map_err(|error| reader.name.create_corruption_error(error))
+        resolver.resolve_in_rounds(&candidates.into_sorted_candidates(), |resolver, candidates| {
+            let pages = PageSelection::new(blocks, candidates);
+            reader.visit_sections(&pages.extents, |index, page| {
+                let (format, group) = pages.candidates[index];
+                let result =
+                    Page::parse(format, page).and_then(|page| resolver.search_page(page, group));
+                result.map_err(|error| reader.name.create_corruption_error(error))
+            })
         })
     }
 }
 
-fn list_positions<'a>(probes: impl Iterator<Item = &'a EntryProbe>, ids: &[PaymentId]) -> Vec<u32> {
-    let (mut positions, mut hashes) = (BTreeSet::new(), BTreeSet::new());
-    for probe in probes {
-        if probe.needs_all_blocks || probe.index_candidates.iter().any(|it| it.hash.is_none()) {
-            return (0..ids.len() as u32).collect();
+/// Returns the positions whose hits can change in the blocks of one of `probes`.
+fn list_positions<'a>(
+    probes: impl IntoIterator<Item = (&'a EntryProbe, BlockRange)>,
+    resolver: &CandidateResolver,
+) -> Vec<u32> {
+    let extend_range = |range: &mut BlockRange, other: BlockRange| {
+        *range =
+            BlockRange { first: range.first.min(other.first), last: range.last.max(other.last) }
+    };
+    // The blocks of the candidates without a position, by page hash. `None` matches every ID.
+    let (mut positions, mut shared_blocks) = (BTreeSet::new(), BTreeMap::new());
+    let mut add_candidate = |position, hash, blocks| match position {
+        Some(position) if resolver.needs_blocks(position, blocks) => _ = positions.insert(position),
+        Some(_) => {}
+        None => extend_range(shared_blocks.entry(hash).or_insert(blocks), blocks),
+    };
+    for (probe, blocks) in probes {
+        if probe.needs_all_blocks {
+            add_candidate(None, None, blocks);
         }
-        positions.extend(probe.dense_queries.iter().map(|query| query.position));
-        for candidate in &probe.index_candidates {
-            match candidate.position {
-                Some(position) => positions.insert(position),
-                None => hashes.insert(candidate.hash),
-            };
+        probe.dense_queries.iter().for_each(|it| add_candidate(Some(it.position), None, blocks));
+        for &Candidate { block, hash, position } in &probe.index_candidates {
+            add_candidate(position, hash, BlockRange::from_block(block));
         }
     }
-    if !hashes.is_empty() {
-        let matches = (0..).zip(ids).filter(|(_, id)| hashes.contains(&Some(IdHash::new(**id))));
-        positions.extend(matches.map(|(position, _)| position));
+    if !shared_blocks.is_empty() {
+        for (position, &id) in (0..).zip(&*resolver.get_lookup().list_page_ids()) {
+            let hashes = [None, Some(IdHash::new(id).to_page_hash())];
+            let mut ranges = hashes.iter().filter_map(|hash| shared_blocks.get(hash));
+            if ranges.any(|&blocks| resolver.needs_blocks(position, blocks)) {
+                positions.insert(position);
+            }
+        }
     }
     positions.into_iter().collect()
 }

@@ -18,7 +18,7 @@ use super::object::{HistoryObject, UNKNOWN_HASH};
 use super::upload::ArchiveTask;
 use crate::history::ShardStore;
 use crate::history::files::BlockRange;
-use crate::history::key::{IdHash, IndexEntry, KeyRange, MAX_BLOCK};
+use crate::history::key::{IndexEntry, KeyRange, MAX_BLOCK};
 use crate::{ArchiveFailure, ObjectStore, StorageError};
 
 /// Bounds the size of a list. Catalog entries without outliers do not count.
@@ -292,7 +292,7 @@ pub fn declare_blocks_lost(
         let ids = saved_ids.ok_or(DeclarationError::UnknownIds { first_block, last_block })?;
         verify_saved_ids(archive, id, blocks, ids)?;
         let index_entries = (ids.iter().filter(|(_, block)| blocks.contains_block(*block)))
-            .map(|&(id, block)| IndexEntry::new(id, IdHash::new(id), block).0)
+            .flat_map(|&(id, block)| IndexEntry::iter_lost_entries(id, block).map(|it| it.0))
             .collect();
         IdList { index_entries, ..IdList::default() }.write_object(archive, &listing, blocks)?;
         remainder.first = last_block + 1;

@@ -13,7 +13,7 @@ use crate::StorageError;
 use crate::history::candidates::{Candidate, CandidateList};
 use crate::history::container::{ContainerReader, Extent};
 use crate::history::files::{BlockRange, FileKind, ShardFiles};
-use crate::history::key::{IdHash, IndexEntry, KeyRange};
+use crate::history::key::{IndexEntry, KeyRange, PageHash};
 use crate::history::query::{Query, QueryList};
 
 /// A query, and a page that may have its key.
@@ -22,7 +22,7 @@ struct PageSearch {
     /// See [`FenceList::interpolate_key`].
     key_position: u8,
     key: u128,
-    hash: IdHash,
+    hash: PageHash,
     /// `None` if several queries have the key.
     position: Option<u32>,
 }
@@ -87,13 +87,15 @@ impl<'a> RunReader<'a> {
     ) -> Result<(), StorageError> {
         self.load_filters(list.get_queries())?;
         let mut matches = self.run.select_matches(list.get_queries());
-        matches.sort_by_key(|(index, query)| (*index, query.key));
+        matches.sort_by_key(|(index, query)| (*index, query.key, query.page_hash));
         let mut searches = Vec::new();
         for matches in matches.chunk_by(|left, right| left.0 == right.0) {
             let fences = self.load_fences(matches[0].0)?;
             // One candidate per query and entry would be quadratic for IDs with one key.
-            for group in matches.chunk_by(|left, right| left.1.key == right.1.key) {
-                let Query { key, hash, position } = group[0].1;
+            let get_target = |query: &Query| (query.key, query.page_hash);
+            for group in matches.chunk_by(|left, right| get_target(&left.1) == get_target(&right.1))
+            {
+                let Query { key, page_hash: hash, position, .. } = group[0].1;
                 searches.extend(fences.select_pages(KeyRange::from_key(key)).map(|index| {
                     PageSearch {
                         page: fences.get_page(index),

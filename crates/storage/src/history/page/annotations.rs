@@ -35,6 +35,9 @@ pub(super) fn encode_annotations<'a>(
 pub(super) struct Annotations<'a> {
     actors: PackedColumn<'a>,
     actual_legs: &'a [u8],
+    /// The row that was searched last, and the length of the lists of earlier rows. Without this,
+    /// reading all rows would skip a quadratic number of lists.
+    cursor: (usize, usize),
 }
 
 impl<'a> Annotations<'a> {
@@ -45,16 +48,21 @@ impl<'a> Annotations<'a> {
         let actual_legs;
         (actual_legs, *input) = (bytes.split_at_checked(u32::from_le_bytes(length) as usize))
             .ok_or(DecodeError::Truncated)?;
-        Ok(Self { actors, actual_legs })
+        Ok(Self { actors, actual_legs, cursor: (0, 0) })
     }
 
     pub fn get_actor(&self, index: usize) -> ActorId {
         ActorId(self.actors.get_value(index) as u32)
     }
 
-    pub fn find_actual_legs(&self, index: usize) -> Result<Option<Legs>, DecodeError> {
-        let mut input = self.actual_legs;
-        while !input.is_empty() {
+    pub fn find_actual_legs(&mut self, index: usize) -> Result<Option<Legs>, DecodeError> {
+        let offset = if self.cursor.0 <= index { self.cursor.1 } else { 0 };
+        let mut input = &self.actual_legs[offset..];
+        loop {
+            self.cursor = (index, self.actual_legs.len() - input.len());
+            if input.is_empty() {
+                break;
+            }
             match (decode_varint(&mut input)? as usize).cmp(&index) {
                 Ordering::Less => skip_leg_list(&mut input)?,
                 Ordering::Equal => return decode_leg_list(&mut input).map(Some),
