@@ -37,6 +37,8 @@ pub(crate) struct Retention {
     /// The active segment at the start of the last two periods of `max_checkpoint_interval`.
     period_segments: [u64; 2],
     period_start_time: MonotonicTime,
+    /// The last cut at this process's registration. No record of an earlier process is of a later block.
+    start_block: Option<BlockNumber>,
 }
 
 impl Retention {
@@ -84,6 +86,14 @@ impl Retention {
 
     /// Removes the segments that checkpoints cover and that are not kept for siblings.
     pub fn recycle_segments(&mut self, replicas: &mut ReplicaSet, context: &mut Context) {
+        // No replica's index has a missed record, so nothing else would keep its segment.
+        let start_block = *self.start_block.get_or_insert(context.feed.last_block);
+        let is_behind = |it: &Replica| it.is_active() && it.get_finished_block() < start_block;
+        context.log.has_missed_records =
+            context.log.has_missed_records && replicas.iter().any(is_behind);
+        if context.log.has_missed_records {
+            return;
+        }
         let Some(&oldest_segment) = context.log.get_segments().keys().next() else { return };
         let first_kept_segment = self.find_first_kept_segment(context);
         let checkpoint_count = context.counters.checkpoint_count;

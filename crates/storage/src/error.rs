@@ -15,7 +15,12 @@ pub enum StorageError {
     NoSpace,
     /// The data must be copied from another replica.
     #[error("file {file_name} is corrupt: {reason}")]
-    Corrupt { file_name: String, reason: String },
+    Corrupt {
+        file_name: String,
+        reason: String,
+        /// The device refused the read, so the content may be intact.
+        is_read_error: bool,
+    },
     #[error(
         "file {file_name} has format version {version}, but this build supports only versions up \
          to {FORMAT_VERSION}; upgrade mergeledger"
@@ -89,7 +94,8 @@ impl StorageError {
     }
 
     pub(crate) fn new_corrupt(file_name: &str, reason: impl fmt::Display) -> Self {
-        Self::Corrupt { file_name: file_name.to_owned(), reason: reason.to_string() }
+        let (file_name, reason) = (file_name.to_owned(), reason.to_string());
+        Self::Corrupt { file_name, reason, is_read_error: false }
     }
 
     /// A missing, truncated or unreadable file is corrupt. Unlike a failed write, a failed read
@@ -105,10 +111,16 @@ impl StorageError {
             #[cfg(target_os = "linux")]
             Errno::UCLEAN,
         ];
-        let is_corrupt = Errno::from_io_error(&error)
-            .is_some_and(|it| CORRUPTION_ERRORS.contains(&it))
-            || matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
-        if is_corrupt { Self::new_corrupt(file_name, error) } else { error.into() }
+        if Errno::from_io_error(&error).is_some_and(|it| CORRUPTION_ERRORS.contains(&it)) {
+            let (file_name, reason) = (file_name.to_owned(), error.to_string());
+            return Self::Corrupt { file_name, reason, is_read_error: true };
+        }
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+                Self::new_corrupt(file_name, error)
+            }
+            _ => error.into(),
+        }
     }
 }
 

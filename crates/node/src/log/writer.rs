@@ -34,6 +34,8 @@ pub(crate) struct LogWriter {
     log: Option<Log>,
     disk: Arc<dyn Disk>,
     reader: LogReader,
+    /// The scan at the start missed synced records. A later start may be able to read them.
+    pub has_missed_records: bool,
     queue: Vec<(RecordHeader, Bytes)>,
     /// Includes the records of the job in flight.
     queued_bytes: usize,
@@ -88,13 +90,15 @@ impl LogWriter {
         if recovery.has_corruption {
             tracing::warn!(
                 ?recovery,
-                "the write-ahead log has lost synced records, which siblings supply; check the disk"
+                "synced records of the write-ahead log are corrupt or unreadable; check the disk, \
+                 and restart the node unless a sibling supplies them"
             );
         } else {
             tracing::info!(?recovery, "opened the write-ahead log");
         }
         let writer = Self {
             reader: log.create_reader(),
+            has_missed_records: recovery.has_corruption,
             segments: measure_segments(&log, &segments),
             max_segment_record_count: limits.retained_log_record_count / SEGMENT_RECORD_DIVISOR,
             log: Some(log),

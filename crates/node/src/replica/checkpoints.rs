@@ -1,9 +1,17 @@
 //! A replica's checkpoint, and the segments of the node's log that it still needs.
 
+use std::time::Duration;
+
+use mergeledger_storage::StorageError;
 use mergeledger_types::{BlockNumber, MonotonicTime};
 
 use super::{Phase, Replica};
 use crate::context::Context;
+use crate::limits::STORAGE_RETRY_INTERVAL;
+
+/// Read errors that last this long count as a bad sector.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
+const CHECKPOINT_REREAD_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
     pub fn request_checkpoint(&mut self) {
@@ -60,6 +68,26 @@ impl Replica {
         self.log.remove_segments_before(segment);
     }
 
+    /// Returns whether opening the shard may give up files that are unreadable, or listed only in one that is.
+    pub(super) fn may_discard_files(&self, context: &Context) -> bool {
+        let is_permanent = |time| context.has_elapsed(time, READ_ERROR_TIMEOUT);
+        !self.is_active()
+            || self.first_read_error_time.is_some_and(is_permanent) && self.has_sibling(context)
+    }
+
+    /// Only a sibling that has matched the committed digest responds.
+    fn has_sibling(&self, context: &Context) -> bool {
+        self.pings.count_responsive_siblings(self.id, context) > 0
+    }
+
+    pub(super) fn retry_opening(&mut self, error: &StorageError, context: &mut Context) {
+        if self.first_read_error_time.is_none() {
+            tracing::error!(shard = %self.id, %error, "cannot open the shard; retrying");
+            self.first_read_error_time = Some(context.now);
+        }
+        self.enter_phase(Phase::Closed(context.now + STORAGE_RETRY_INTERVAL), context);
+    }
+
     /// Loads a checkpoint that a repair has made usable, or replaces a corrupt or incomplete one from memory.
     pub(super) fn repair_checkpoint(&mut self, context: &mut Context) {
         let Some(open) = self.get_open_shard() else { return };
@@ -70,6 +98,14 @@ impl Replica {
             || store.has_corrupt_checkpoint() && finished_block > BlockNumber(0)
         {
             self.request_checkpoint();
+        } else if store.has_corrupt_checkpoint()
+            && self.is_active()
+            && context.has_elapsed(self.open_time, CHECKPOINT_REREAD_INTERVAL)
+            && self.has_gap_before(context.feed.watermark)
+            && !self.has_sibling(context)
+        {
+            // Nothing else has the state, and the next read may succeed.
+            self.enter_phase(Phase::Closed(context.now), context);
         }
     }
 }

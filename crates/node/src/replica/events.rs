@@ -85,6 +85,7 @@ impl Replica {
         match (event, &mut self.phase) {
             (ReplicaEvent::Opened(result), Phase::Opening) => {
                 let (shard, checkpoint) = result?;
+                (self.first_read_error_time, self.open_time) = (None, context.now);
                 let mut open = OpenShard::new(shard, checkpoint.block);
                 open.record_watermark(&self.digest_poll, context)?;
                 open.catch_up.skip_siblings(self.failed_transfer_count);
@@ -325,6 +326,9 @@ impl Replica {
             }
             (ShardError::Storage(StorageError::NoSpace), Phase::Opening | Phase::Receiving(_)) => {
                 self.enter_phase(Phase::Closed(context.now + STORAGE_RETRY_INTERVAL), context);
+            }
+            (ShardError::Storage(error @ StorageError::Corrupt { .. }), Phase::Opening) => {
+                self.retry_opening(&error, context);
             }
             // The store has marked a corrupt file for repair, so only the task that read it fails.
             (ShardError::Storage(error), _) if error.is_read_failure() => return Some(error),

@@ -88,6 +88,10 @@ pub(crate) struct Replica {
     digest_poll: DigestPoll,
     /// While the replica joins, the one that it replaces has verified the archive through this block.
     handover_block: BlockNumber,
+    /// Since then, read errors have failed each attempt to open the shard.
+    first_read_error_time: Option<MonotonicTime>,
+    /// When the shard was last opened.
+    open_time: MonotonicTime,
     /// Each snapshot transfer that times out selects the next sibling as the source.
     failed_transfer_count: usize,
     /// The snapshots that were installed since the replica last matched a committed digest.
@@ -135,6 +139,8 @@ impl Replica {
             log_leases: LogLeases::default(),
             digest_poll: DigestPoll::default(),
             handover_block: BlockNumber(0),
+            first_read_error_time: None,
+            open_time: context.now,
             failed_transfer_count: 0,
             unmatched_snapshot_count: 0,
         }

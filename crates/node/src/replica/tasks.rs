@@ -167,7 +167,8 @@ impl Replica {
         &self,
         context: &Context,
     ) -> impl FnOnce() -> Result<(Arc<Shard>, CheckpointExtent), ShardError> + use<> {
-        let (id, store, reader) = (self.id, context.store.clone(), context.log.get_reader());
+        let store = context.store.clone().with_replacement(self.may_discard_files(context));
+        let (id, reader) = (self.id, context.log.get_reader());
         let (shard_count, seed) = (context.feed.config.get_shard_count(), context.hash_seed);
         let pin_limits = super::shard::PinLimits {
             max_block_count: context.limits.max_pin_block_count,

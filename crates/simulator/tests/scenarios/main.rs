@@ -31,6 +31,7 @@ mod log_queue;
 
 mod malformed;
 mod overload;
+mod read_errors;
 mod reads;
 mod regions;
 mod relay;

@@ -109,6 +109,8 @@ pub(super) struct ShardFiles {
     pub options: HistoryOptions,
     /// See [`super::Store::without_index`].
     pub has_index: bool,
+    /// See [`super::Store::with_replacement`].
+    pub has_replacement: bool,
     pub table: Arc<FileTable>,
     /// Answers the first listing, if no file of the shard has changed since the node's start.
     pub startup_names: Mutex<Option<Vec<String>>>,

@@ -134,6 +134,7 @@ pub struct Store {
     archive: Option<Arc<dyn ObjectStore>>,
     options: HistoryOptions,
     has_index: bool,
+    has_replacement: bool,
     cache: Arc<cache::Cache>,
     index_memory: Arc<index::IndexMemory>,
     merge_throttle: Arc<segment_merge::MergeThrottle>,
@@ -159,6 +160,7 @@ impl Store {
             archive: None,
             options,
             has_index: true,
+            has_replacement: false,
             cache,
             index_memory,
             merge_throttle: Arc::default(),
@@ -179,6 +181,12 @@ impl Store {
         Self { has_index: false, ..self }
     }
 
+    /// States whether another replica can replace a shard's files. Otherwise [`Self::open_shard`]
+    /// gives up no file because of a read error, and fails instead.
+    pub fn with_replacement(self, has_replacement: bool) -> Self {
+        Self { has_replacement, ..self }
+    }
+
     /// Replaces [`HistoryOptions::index_memory_bytes`]. Each shard frees its excess at its next flush.
     pub fn set_index_memory_bytes(&self, byte_count: u64) {
         self.index_memory.set_capacity_bytes(byte_count);
@@ -192,7 +200,7 @@ impl Store {
     ///
     /// Returns the checkpoint if history is complete up to its block.
     /// Otherwise the shard is at block 0, and its files are kept for the [`repair`].
-    /// Fails only with [`StorageError::NewerFormat`] or [`StorageError::Io`].
+    /// Fails only with [`StorageError::NewerFormat`], [`StorageError::Io`], or a read error.
     ///
     /// An earlier [`ShardStore`] of this shard is closed first: it can no longer change any file.
     pub fn open_shard(
@@ -296,6 +304,7 @@ impl Store {
             archive,
             options,
             has_index: self.has_index,
+            has_replacement: self.has_replacement,
             cache,
             index_memory,
             merge_throttle,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::checkpoint::CheckpointDirectory;
 use super::file_name::{FileEnd, FileName};
 use super::files::{FileKind, ShardFiles};
-use super::migration::{MAX_MIGRATED_VERSION, discard_corruption};
+use super::migration::MAX_MIGRATED_VERSION;
 use crate::StorageError;
 use crate::atomic_file::{read_atomic_file, write_atomic_file};
 
@@ -104,7 +104,7 @@ impl ShardFiles {
         }
         let directory = self.create_reader(FileKind::Checkpoint).read_directory();
         let Some(CheckpointDirectory { own_files: mut list, fingerprint, .. }) =
-            discard_corruption(directory)?
+            self.skip_final_corruption(directory)?
         else {
             return Ok(BTreeSet::new());
         };
@@ -128,7 +128,7 @@ impl ShardFiles {
         if name.version.is_none() || self.table.find_name(name.kind) != Some(name) {
             return Ok(name.version.is_none());
         }
-        let trailer = discard_corruption(self.create_reader(name.kind).read_trailer())?;
+        let trailer = self.skip_final_corruption(self.create_reader(name.kind).read_trailer())?;
         Ok(trailer.is_some_and(|trailer| trailer.version <= MAX_MIGRATED_VERSION))
     }
 
@@ -158,13 +158,12 @@ impl ShardFiles {
     }
 
     fn read_own_files(&self) -> Result<Option<BTreeSet<Entry>>, StorageError> {
-        match read_atomic_file(&*self.disk, &self.format_own_files_name()) {
-            Err(error @ StorageError::Corrupt { .. }) => {
-                tracing::warn!(%error, "the list of this replica's history files is corrupt");
-                Ok(None)
-            }
-            result => Ok(result?.and_then(|bytes| decode(&bytes).ok())),
-        }
+        let result = read_atomic_file(&*self.disk, &self.format_own_files_name());
+        let Some(bytes) = self.skip_final_corruption(result)? else {
+            tracing::warn!(shard = %self.shard, "the list of this replica's history files is corrupt");
+            return Ok(None);
+        };
+        Ok(bytes.and_then(|bytes| decode(&bytes).ok()))
     }
 
     fn write_own_files(

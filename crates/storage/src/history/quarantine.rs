@@ -19,7 +19,7 @@ const QUARANTINE_PREFIX: &str = "quarantine-";
 impl ShardFiles {
     /// Marks the file that `error` names, if `error` is [`StorageError::Corrupt`].
     pub fn record_corruption(&self, error: &StorageError) {
-        if let StorageError::Corrupt { file_name, reason } = error
+        if let StorageError::Corrupt { file_name, reason, .. } = error
             && let Some(kind) = self.parse_name(file_name)
             && !self.is_released.load(Ordering::SeqCst)
         {
@@ -66,6 +66,22 @@ impl ShardFiles {
         match result.inspect_err(|error| self.record_corruption(error)) {
             Err(StorageError::Corrupt { .. }) => Ok(None),
             result => result.map(Some),
+        }
+    }
+
+    /// Like [`Self::skip_corruption`], for a caller that then gives up files. A read error may be
+    /// transient, so it stays an error unless another replica can replace them.
+    pub fn skip_final_corruption<T>(
+        &self,
+        result: Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        match result {
+            Err(error @ StorageError::Corrupt { is_read_error: true, .. })
+                if !self.has_replacement =>
+            {
+                Err(error)
+            }
+            result => self.skip_corruption(result),
         }
     }
 

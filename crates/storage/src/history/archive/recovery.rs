@@ -51,7 +51,7 @@ fn skip_corrupt_file<T>(
     kind: FileKind,
     result: Result<T, StorageError>,
 ) -> Result<Option<T>, StorageError> {
-    let value = files.skip_corruption(result)?;
+    let value = files.skip_final_corruption(result)?;
     if value.is_none() {
         files.remove_file(kind)?;
     }
