@@ -139,7 +139,7 @@ pub fn compute_repeat_result(body: BodyView, first: &StoredOperation) -> Operati
     }
 }
 
-fn compare_with_first(body: BodyView, first_body: BodyView, first: Position) -> Disposition {
+pub fn compare_with_first(body: BodyView, first_body: BodyView, first: Position) -> Disposition {
     if body.is_same_request(first_body) || body == BodyView::Other(&Body::Cancel) {
         Disposition::Repeats(first)
     } else if first_body.get_settlement().is_some() {

@@ -8,6 +8,7 @@
 mod decision;
 mod effects;
 mod family;
+mod permissions;
 mod plan;
 mod round;
 

@@ -1,13 +1,15 @@
 //! Decides, when a block is staged, which holds, settlements and expiries send demands.
 
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
-    Actors, Body, Hold, ParentState, PaymentId, Refusal, RefusalReason, Scope, Settlement,
+    Actors, Body, Hold, Legs, ParentState, PaymentId, Refusal, RefusalReason, Scope, Settlement,
     SettlementAction,
 };
 
 use super::family::{
     Admission, Family, Reservations, compute_hold_change, get_released_amount, is_release,
 };
+use super::permissions::select_permitted_requests;
 use super::{FindParentState, SettlementEffects};
 use crate::combiner::LinkList;
 use crate::hash::HashSeed;
@@ -35,6 +37,44 @@ pub struct PlanInput<'a> {
     pub actors: &'a Actors,
     pub options: ExecutionOptions,
     pub find_parent_state: FindParentState<'a>,
+}
+
+impl PlanInput<'_> {
+    /// A hold that is due counts as expired, also if a backlog delays its release to a later block.
+    pub(super) fn compute_hold_state(&self, hold: OpenHold) -> ParentState {
+        let mut state = hold.to_state();
+        if self.timestamp_micros >= hold.expires_at_micros {
+            state.apply_legs(&SettlementAction::Expire, &[]);
+        }
+        state
+    }
+
+    /// The parent of the settlement at `position` must not be an open hold.
+    pub(super) fn find_closed_parent_state(
+        &self,
+        position: Position,
+    ) -> Result<ParentState, RefusalReason> {
+        let settlement = get_settlement(self.worklist, position);
+        (self.find_parent_state)(settlement).map(close_hold).map_err(|reason| {
+            match find_scope(self.actors, self.worklist, position) {
+                Some(scope) if !scope.owns_id(settlement.parent) => RefusalReason::PaymentNotFound,
+                _ => reason,
+            }
+        })
+    }
+
+    #[inline(always)]
+    pub(super) fn plan_permitted_legs(
+        &self,
+        state: &ParentState,
+        position: Position,
+    ) -> Result<Legs, RefusalReason> {
+        let settlement = get_settlement(self.worklist, position);
+        match find_scope(self.actors, self.worklist, position) {
+            Some(scope) => scope.plan_settlement(state, settlement, self.timestamp_micros),
+            None => state.plan_settlement(settlement, self.timestamp_micros),
+        }
+    }
 }
 
 /// A reserved hold, or the block's only settlement of an open hold. It commits unless a grant excludes
@@ -96,6 +136,10 @@ impl SettlementPlan {
         dispositions: &mut Vec<(Position, Disposition)>,
     ) -> (Self, LinkList) {
         let PlanInput { worklist, holds, timestamp_micros, .. } = input;
+        let mut positions = positions.to_vec();
+        if input.options.rules_version >= RulesVersion::PROTOCOL_6 {
+            select_permitted_requests(input, &mut positions, dispositions);
+        }
         let free_hold_count =
             (input.max_open_hold_count as usize).saturating_sub(holds.get_hold_count());
         #[cfg(feature = "planted-bugs")]
@@ -185,17 +229,14 @@ impl SettlementPlan {
     /// `hold` must not be due.
     fn admit_sole_settlement(
         &mut self,
-        PlanInput { worklist, actors, .. }: PlanInput,
+        input @ PlanInput { worklist, .. }: PlanInput,
         position: Position,
         hold: OpenHold,
         deltas: &mut LinkList,
     ) -> Result<(), RefusalReason> {
         let (settlement, mut state) = (get_settlement(worklist, position), hold.to_state());
         let payment = (position, worklist.get_item(position).age);
-        let legs = match find_scope(actors, worklist, position) {
-            Some(scope) => scope.plan_settlement(&state, settlement, self.timestamp_micros),
-            None => state.plan_settlement(settlement, self.timestamp_micros),
-        }?;
+        let legs = input.plan_permitted_legs(&state, position)?;
         let void_link = deltas.add_settlement(payment, &settlement.action, true, &legs);
         state.apply_legs(&settlement.action, &legs);
         let change = compute_hold_change(hold, &state).expect("a commit changes its hold");
@@ -207,24 +248,19 @@ impl SettlementPlan {
 
     fn admit_family(
         &mut self,
-        PlanInput { worklist, timestamp_micros, find_parent_state, actors, .. }: PlanInput,
+        input @ PlanInput { worklist, timestamp_micros, actors, .. }: PlanInput,
         open_hold: Option<OpenHold>,
         positions: impl Iterator<Item = Position>,
         deltas: &mut LinkList,
         dispositions: &mut Vec<(Position, Disposition)>,
     ) {
-        let mut state = open_hold.map(|hold| compute_hold_state(hold, timestamp_micros));
+        let mut state = open_hold.map(|hold| input.compute_hold_state(hold));
         let mut positions = Vec::from_iter(positions);
         if open_hold.is_none() {
             positions.retain(|&position| {
-                match find_parent_state(get_settlement(worklist, position)) {
-                    Ok(found_state) => _ = state.get_or_insert(close_hold(found_state)),
-                    Err(mut reason) => {
-                        if let Some(scope) = find_scope(actors, worklist, position)
-                            && !scope.owns_id(get_settlement(worklist, position).parent)
-                        {
-                            reason = RefusalReason::PaymentNotFound;
-                        }
+                match input.find_closed_parent_state(position) {
+                    Ok(found_state) => _ = state.get_or_insert(found_state),
+                    Err(reason) => {
                         dispositions.push((position, create_refusal(reason)));
                         return false;
                     }
@@ -278,15 +314,6 @@ fn mark_unique_ids(ids: &[PaymentId], seed: HashSeed) -> Vec<bool> {
 fn find_scope<'a>(actors: &'a Actors, worklist: Worklist, position: Position) -> Option<&'a Scope> {
     let (table, index) = worklist.locate_position(position);
     actors.find_ranged_scope(table.get_actor(index))
-}
-
-/// A hold that is due counts as expired, also if a backlog delays its release to a later block.
-fn compute_hold_state(hold: OpenHold, timestamp_micros: u64) -> ParentState {
-    let mut state = hold.to_state();
-    if timestamp_micros >= hold.expires_at_micros {
-        state.apply_legs(&SettlementAction::Expire, &[]);
-    }
-    state
 }
 
 /// Only the table of open holds can give a hold a remainder, whatever a search of history returns.

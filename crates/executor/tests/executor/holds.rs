@@ -183,6 +183,33 @@ fn capture_behind_a_refused_one_commits_in_the_next_block_with_its_actor() {
     );
 }
 
+/// clocks-4. Only the merchant may debit account 0, and the other caller is no party to the hold.
+#[test]
+fn denied_request_neither_answers_nor_delays_a_permitted_one_with_its_key() {
+    let (merchant, other) = (ActorId(1), ActorId(2));
+    let create_scope = |accounts: &str| {
+        let [debit_accounts, read_accounts] = [accounts; 2].map(|it| it.parse().unwrap());
+        Scope { debit_accounts, read_accounts, ..Role::Pay.into() }
+    };
+    let (capture, void) =
+        (build_capture(1, 1, Some(5)), build_settlement(1, SettlementAction::Void));
+    let (denial, commit) = (build_refusal(PaymentNotFound, None), Some(CommittedAmount(5)));
+    for other_request in [&capture, &void] {
+        for merchant_index in 0..3 {
+            let mut row = create_row(build_hold(600, 60));
+            row.scopes = vec![create_scope("0"), create_scope("2")];
+            let mut requests = vec![(other_request.clone(), other); 2];
+            requests.insert(merchant_index, (capture.clone(), merchant));
+            let operations;
+            (operations, row.actors) = requests.into_iter().unzip::<_, _, Vec<_>, _>();
+            let mut expected = vec![denial; 2];
+            expected.insert(merchant_index, commit);
+            assert_eq!(row.execute_block(&operations).results, expected);
+            assert_eq!((row.history[&capture.id].actor, get_funds(&row, 1)), (merchant, (5, 0)));
+        }
+    }
+}
+
 #[test]
 fn contested_key_is_a_conflict_only_once_it_has_a_record() {
     let mut row = create_row(build_hold(600, 60));

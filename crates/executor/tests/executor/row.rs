@@ -26,6 +26,10 @@ pub struct Row {
     pub has_expiry_trigger: bool,
     pub max_open_hold_count: u32,
     pub actor: ActorId,
+    /// Replace `actor` for the first operations of a block.
+    pub actors: Vec<ActorId>,
+    /// Of the first actors. The others are admins.
+    pub scopes: Vec<Scope>,
     next_id: u128,
 }
 
@@ -88,6 +92,8 @@ impl Row {
             has_expiry_trigger: false,
             max_open_hold_count: u32::MAX,
             actor: ActorId::NONE,
+            actors: Vec::new(),
+            scopes: Vec::new(),
             next_id: 1 << 64,
         }
     }
@@ -141,14 +147,15 @@ impl Row {
     /// Splits the next block by shard, and adds the history hits.
     pub fn build_inputs(&self, operations: &[Operation]) -> Vec<BlockInput> {
         let block = self.get_block() + 1;
-        let actor = Actor {
+        let create_actor = |index: usize| Actor {
             credential: Credential::Token { name: "test".into() },
-            scope: Role::Admin.into(),
+            scope: self.scopes.get(index).cloned().unwrap_or(Role::Admin.into()),
             first_block: BlockNumber(0),
             is_revoked: false,
         };
+        let actor_count = self.scopes.len().max(self.actor.0 as usize);
         let empty_input = BlockInput {
-            actors: Actors(vec![actor; self.actor.0 as usize].into()),
+            actors: Actors(Vec::from_iter((0..actor_count).map(create_actor)).into()),
             block,
             rules_version: if block < self.first_netting_block {
                 RulesVersion::FIRST
@@ -165,14 +172,15 @@ impl Row {
             max_open_hold_count: self.max_open_hold_count,
         };
         let mut inputs = vec![empty_input; self.ledgers.len()];
-        for operation in operations {
+        for (position, operation) in operations.iter().enumerate() {
             let input = &mut inputs[self.shard_count.get_payment_shard(operation.id).to_index()];
             let index = input.operations.len() as u32;
             input
                 .stored
                 .extend(self.history.get(&operation.id).map(|stored| (index, stored.clone())));
             input.operations.push_operation(operation.clone());
-            input.operations.set_actors(index as usize, [self.actor]);
+            let actor = self.actors.get(position).copied().unwrap_or(self.actor);
+            input.operations.set_actors(index as usize, [actor]);
         }
         inputs
     }
