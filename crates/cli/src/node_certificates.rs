@@ -1,5 +1,6 @@
 //! The certificates that running nodes present, and the warnings of `status` about their expiry.
 
+use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -42,29 +43,61 @@ pub async fn read_node_expiries(
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct ExpiringCertificate {
-    pub name: String,
-    pub expires_at: String,
+struct ExpiringCertificate {
+    name: String,
+    expires_at: String,
+}
+
+#[derive(Serialize)]
+pub struct CertificateWarnings {
+    /// Within 30 days.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    expiring_certificates: Vec<ExpiringCertificate>,
+    /// They present an older certificate than their file in the profile's directory has, so they
+    /// may also trust a retired authority.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    nodes_with_outdated_files: Vec<NodeId>,
+}
+
+impl fmt::Display for CertificateWarnings {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for ExpiringCertificate { name, expires_at } in &self.expiring_certificates {
+            writeln!(
+                output,
+                "Expiry      the certificate of {name} ends at {expires_at}; run `mergeledger certificate renew`"
+            )?;
+        }
+        self.nodes_with_outdated_files.iter().try_for_each(|node| {
+            writeln!(output, "Outdated    node {node} lacks its renewed node file; copy that to it")
+        })
+    }
 }
 
 /// Covers the running nodes, the caller's profile, and the unrevoked profiles in its directory.
-pub async fn list_expiring_certificates(
+pub async fn collect_certificate_warnings(
     options: &GlobalOptions,
     client: &Client,
-) -> anyhow::Result<Vec<ExpiringCertificate>> {
+) -> anyhow::Result<CertificateWarnings> {
     let (own_credentials, config) =
         (options.load_profile()?.credentials, client.get_cached_config());
     let nodes = read_node_expiries(&own_credentials, &config, STATUS_TIMEOUT).await?.into_iter();
-    let nodes = nodes.filter_map(|(node, expiry)| Some((Principal::Node(node), expiry.ok()?)));
+    let nodes = Vec::from_iter(nodes.filter_map(|(node, expiry)| Some((node, expiry.ok()?))));
     let directory = own_credentials.path.as_deref().and_then(std::path::Path::parent);
     let deployment = Deployment { directory: directory.unwrap_or(".".as_ref()).to_owned() };
     let files = deployment.list_credentials().into_iter().map(|(_, credentials)| credentials);
-    let profiles = (files.chain([own_credentials.clone()]))
+    let files = (files.chain([own_credentials.clone()]))
         .filter(|credentials| credentials.cluster_id == config.cluster_id)
         .filter_map(|credentials| {
             credentials.get_principal().ok().zip(credentials.read_expiry().ok())
-        })
-        .filter(|(it, _)| !matches!(it, Principal::Node(_)) && !config.is_certificate_revoked(it));
+        });
+    let (node_files, mut profiles): (Vec<_>, Vec<_>) =
+        files.partition(|(principal, _)| matches!(principal, Principal::Node(_)));
+    profiles.retain(|(principal, _)| !config.is_certificate_revoked(principal));
+    let is_outdated = |&&(node, expiry): &&(NodeId, SystemTime)| {
+        node_files.iter().any(|file| file.0 == Principal::Node(node) && file.1 > expiry)
+    };
+    let nodes_with_outdated_files = nodes.iter().filter(is_outdated).map(|it| it.0).collect();
+    let nodes = nodes.into_iter().map(|(node, expiry)| (Principal::Node(node), expiry));
     let deadline = SystemTime::now() + WARNING_PERIOD;
     let create_entry = |(principal, expiry): (Principal, SystemTime)| {
         let unix_time = expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -73,5 +106,6 @@ pub async fn list_expiring_certificates(
     };
     let entries =
         std::collections::BTreeSet::from_iter(nodes.chain(profiles).filter_map(create_entry));
-    Ok(entries.into_iter().collect())
+    let expiring_certificates = entries.into_iter().collect();
+    Ok(CertificateWarnings { expiring_certificates, nodes_with_outdated_files })
 }

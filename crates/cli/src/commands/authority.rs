@@ -63,8 +63,10 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         "a rotation needs a profile with the action admin; nothing was changed"
     );
     ensure_nodes_accept(&client, &authority).await?;
-    deployment.save_authority(&authority)?;
-    renew_files(&authority, &paths, CERTIFICATE_LIFETIME)?;
+    // Files before and after a step work together, so a step that fails before its save can be repeated.
+    renew_files(&authority, &paths, CERTIFICATE_LIFETIME)
+        .and_then(|()| deployment.save_authority(&authority))
+        .context("the step is incomplete; repeat this command")?;
     let text = format!(
         "renewed {} files; copy them and authority.pem to their machines, {next_step}",
         paths.len()

@@ -35,10 +35,10 @@ impl Deployment {
     }
 
     pub fn save_authority(&self, authority: &CertificateAuthority) -> anyhow::Result<()> {
-        replace_file(&self.get_authority_path(), &toml::to_string(authority)?)?;
         let path = self.get_root_certificate_path();
         replace_file(&path, &authority.get_trusted_pem())?;
-        Ok(std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o644))?)
+        std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        Ok(replace_file(&self.get_authority_path(), &toml::to_string(authority)?)?)
     }
 }
 

@@ -84,6 +84,44 @@ fn authority_rotates_under_load_and_ends_the_old_certificates() {
     assert_eq!(cluster.read_file("authority.pem").matches("BEGIN CERTIFICATE").count(), 1);
 }
 
+/// reports-30. Each step fails before its first write, and then after it has renewed the files.
+#[test]
+fn each_failed_step_of_a_rotation_can_be_repeated() {
+    let cluster = TestCluster::start("--nodes 1 --shards 2");
+    let count_certificates = |name| cluster.read_file(name).matches("BEGIN CERTIFICATE").count();
+    let initial_count = count_certificates("node-1.toml");
+    let root_path = cluster.get_directory().join("authority.pem");
+    for (step, added_count) in [("add", 1), ("switch", 1), ("retire", 0)] {
+        let command = format!("authority {step}");
+        let profile = cluster.read_file("pay.toml");
+        cluster.write_file("pay.toml", format!("{profile}\n[extra]\n"));
+        assert!(cluster.run_text(&command, 1).contains("repeat this command"));
+        cluster.write_file("pay.toml", profile);
+
+        std::fs::remove_file(&root_path).unwrap();
+        std::fs::create_dir(&root_path).unwrap();
+        assert!(cluster.run_text(&command, 1).contains("repeat this command"));
+        std::fs::remove_dir(&root_path).unwrap();
+
+        cluster.run_json(&command);
+        assert_eq!(count_certificates("node-1.toml"), initial_count + added_count);
+        assert_eq!(count_certificates("authority.pem"), 1 + added_count);
+    }
+    cluster.run_json("--profile pay.toml asset list");
+}
+
+#[test]
+fn status_names_a_node_that_lacks_its_renewed_file() {
+    let cluster = TestCluster::start("--nodes 1 --shards 2");
+    cluster.run_json("certificate renew node-1.toml --valid-for 100d");
+    cluster.write_file("copy.toml", cluster.read_file("node-1.toml"));
+    assert_eq!(cluster.run_json("status")["nodes_with_outdated_files"], Value::Null);
+    cluster.run_json("certificate renew copy.toml");
+    assert!(cluster.run_text("status", 0).contains("node 1 lacks its renewed node file"));
+    cluster.write_file("node-1.toml", cluster.read_file("copy.toml"));
+    assert_eq!(cluster.run_json("status")["nodes_with_outdated_files"], Value::Null);
+}
+
 /// Moves the only admin profile to `operator/admin.toml`, outside the deployment.
 fn start_cluster_with_external_profile() -> TestCluster {
     let cluster = TestCluster::start("--nodes 1 --shards 2");

@@ -11,7 +11,7 @@ use serde::Serialize;
 use self::activity::Activity;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::health::{ClusterHealth, ClusterState};
-use crate::node_certificates::{ExpiringCertificate, list_expiring_certificates};
+use crate::node_certificates::{CertificateWarnings, collect_certificate_warnings};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
@@ -36,19 +36,13 @@ struct WatchReport<'a> {
 struct StatusReport<'a> {
     #[serde(flatten)]
     health: &'a ClusterHealth,
-    /// Within 30 days.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    expiring_certificates: Vec<ExpiringCertificate>,
+    #[serde(flatten)]
+    certificates: CertificateWarnings,
 }
 
 impl std::fmt::Display for StatusReport<'_> {
     fn fmt(&self, output: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        for ExpiringCertificate { name, expires_at } in &self.expiring_certificates {
-            writeln!(
-                output,
-                "Expiry      the certificate of {name} ends at {expires_at}; run `mergeledger certificate renew`"
-            )?;
-        }
+        self.certificates.fmt(output)?;
         self.health.fmt(output)
     }
 }
@@ -58,12 +52,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let client = options.connect_client().await?;
     let (health, certificates) = tokio::join!(
         ClusterHealth::fetch_with_indexer(&client),
-        list_expiring_certificates(options, &client)
+        collect_certificate_warnings(options, &client)
     );
     if arguments.watch {
         return watch_cluster(options, &client, health).await;
     }
-    let report = StatusReport { health: &health, expiring_certificates: certificates? };
+    let report = StatusReport { health: &health, certificates: certificates? };
     print_result(options, &report, &report)?;
     Ok(ExitStatus::from_success(health.state != ClusterState::Unavailable))
 }
