@@ -47,8 +47,8 @@ fn greedy_caller_commits_on_its_own_accounts_beside_a_verified_run() {
 #[test]
 fn national_run_of_two_generators_is_verified_and_commits_the_serial_share() {
     let cluster = TestCluster::start("--shards 6 --workers 2");
-    // The short holds expire after 20 s.
-    let arguments = "bench --json --workload national --accounts 20k --rate 2k --duration 23s --generator-count 2";
+    // The short holds expire after 20 s. About 30 payments exceed a daily count, with any seed.
+    let arguments = "bench --json --workload national --accounts 10k --rate 4k --duration 23s --generator-count 2";
     let follower_arguments = format!("{arguments} --generator-index 1");
     let follower = BackgroundProcess::spawn(&mut cluster.create_command(&follower_arguments));
     let report = parse_output(cluster.run_command(arguments));

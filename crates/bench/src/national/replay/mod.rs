@@ -201,6 +201,11 @@ impl FeedReplay {
             BodyView::Other(Body::UpdateAccount { account, .. }) => {
                 self.accounts.contains_key(account)
             }
+            // The holds of an earlier run are on other accounts, and may expire during this one.
+            BodyView::Other(Body::Settlement(it)) if it.action == SettlementAction::Expire => {
+                let releases = record.actual_legs.unwrap_or_default();
+                releases.first().is_none_or(|leg| self.accounts.contains_key(&leg.from))
+            }
             BodyView::Other(Body::Settlement(settlement)) => {
                 settlement.parent_state.as_ref().is_none_or(|state| state.legs[0].asset == ASSET)
             }

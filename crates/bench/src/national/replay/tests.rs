@@ -179,3 +179,15 @@ fn detects_a_scan_or_replies_that_differ_from_the_feed() {
         "{messages:?}"
     );
 }
+
+/// bench-1
+#[test]
+fn expiry_without_a_hold_is_a_violation_only_on_an_account_of_the_run() {
+    let has_violation = |account| {
+        let release = vec![create_leg(account, account, 100)];
+        let commits = [create_settlement(20, SettlementAction::Expire, release)];
+        let replay = replay_commits(&commits, iter_ranges(1).next().unwrap());
+        replay.result.violations.count > 0
+    };
+    assert_eq!([WALLET, AccountId(999)].map(has_violation), [true, false]);
+}
