@@ -38,7 +38,7 @@ fn validates_commands_and_accepts_repetitions() {
         (create_token("wallet", 1), Some("has been revoked")),
         (create_token("wallet", 2), None),
         (AdminCommand::RevokeCertificate { name: "laptop".into() }, None),
-        (AdminCommand::AddNode(create_record(8, 3)), Some("row 3 is not one of the rows 0, 1, 2")),
+        (AdminCommand::AddNode(create_record(8, 3)), Some("row 3 is not below the row count 3")),
         (AdminCommand::AddNode(create_record(1, 2)), Some("node 1 already exists")),
         (AdminCommand::AddNode(duplicate_address), Some("node 1 already exists")),
         (AdminCommand::RemoveNode(NodeId(8)), Some("not in the cluster")),
