@@ -15,7 +15,14 @@ from harness.cluster import OVERDRAFT_FLOOR
 from harness.deployment import create_row_deployment
 from harness.local_cluster import start_local_cluster
 from harness.operations import build_mint, build_operation, build_transfer
-from harness.programs import resolve_path, start_thread
+from harness.programs import (
+    allocate_port,
+    format_clock_prefix,
+    resolve_path,
+    run_program,
+    start_program,
+    start_thread,
+)
 
 
 def pay_order(cluster, balance, amount):
@@ -250,3 +257,33 @@ def test_bulk_batches_do_not_delay_another_token_at_a_separate_gateway():
     commit_count = sum(cluster.fetch_metrics(node)["committed_total"] for node in (1, 2, 3))
     print(f"{commit_count} commits, maximum latency {max(latencies):.2f} s")
     require_condition(commit_count >= 120_000, "fewer than two bulk batches committed")
+
+
+def check_token_expiry(offset):
+    """clocks-1. The gateway has a wrong clock, and so has the command for two of the tokens."""
+    cluster = start_local_cluster()
+    prefix, port = format_clock_prefix(offset), allocate_port()
+    cluster.http_ports["gateway"] = port
+    arguments = ["gateway", "--listen", f"127.0.0.1:{port}"]
+    start_program(*prefix, *cluster.format_command(arguments, "admin"))
+    wait_until(lambda: cluster.try_commit("gateway"), 30, "a commit through the gateway")
+
+    def create_token(command_prefix, lifetime):
+        name = f"{lifetime}-{len(command_prefix)}"
+        arguments = ["token", "create", "--name", name, "--role", "read", "--expires-in", lifetime]
+        command = cluster.format_command(arguments, "admin")
+        return run_program(*command_prefix, *command).stdout.strip()
+
+    tokens = [create_token(it, lifetime) for it in ([], prefix) for lifetime in ("1h", "1s")]
+    time.sleep(3)
+    for node in ("gateway", 1):
+        statuses = [cluster.send_request("/v1/assets", node=node, token=it)[0] for it in tokens]
+        check_promise(statuses == [200, 401] * 2, f"the tokens get {statuses} at {node}")
+
+
+def test_token_expires_on_time_beside_slow_clocks():
+    check_token_expiry("-1d")
+
+
+def test_token_expires_on_time_beside_fast_clocks():
+    check_token_expiry("+1d")

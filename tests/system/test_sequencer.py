@@ -9,7 +9,6 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
-from pathlib import Path
 
 import pytest
 
@@ -19,7 +18,7 @@ from harness.disks import fill_tmpfs, format_fsync_delay_prefix, format_strace_o
 from harness.load import Bench
 from harness.network import Firewall, start_distant_host
 from harness.operations import build_accounts, build_mint
-from harness.programs import allocate_port, start_program, start_thread
+from harness.programs import allocate_port, format_clock_prefix, start_program, start_thread
 
 SLOW_FOLLOWER_SHARD_COUNT = 12
 SLOW_FOLLOWER_LOAD = ["--rate", "300k", "--clients", 2]
@@ -239,11 +238,6 @@ def test_only_submission_of_an_id_is_not_marked_as_replayed():
         (result,) = future.result()
         check_promise(not result.get("replayed"), f"the only submission gave {result}")
         time.sleep(4)
-
-
-def format_clock_prefix(offset):
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 
 
 def measure_timestamp_error(cluster, node):

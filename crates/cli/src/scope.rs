@@ -1,8 +1,9 @@
 //! The options and the output that tokens and certificates share.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use mergeledger_client::{Client, LedgerClock};
 use mergeledger_schema::format_timestamp;
 use mergeledger_types::{AccountSet, Action, Actions, Namespace, Role, Scope};
 use serde::Serialize;
@@ -38,11 +39,14 @@ pub struct ScopeOptions {
 
 impl ScopeOptions {
     /// Returns the role, and the scope that replaces it unless it is the only option.
-    pub fn resolve_scope(self) -> anyhow::Result<(Role, Option<Scope>)> {
+    pub async fn resolve_scope(self, client: &Client) -> anyhow::Result<(Role, Option<Scope>)> {
+        let clock = LedgerClock::new(client.clone());
+        clock.synchronize_time().await?;
+        let now = Duration::from_micros(clock.get_time_micros().expect("clock is synchronized"));
         let role_actions = self.role.map(Actions::from).unwrap_or_default();
         let compute_expiry = |lifetime: Duration| {
             ensure!(!lifetime.is_zero(), "--expires-in must be above 0");
-            let time = SystemTime::UNIX_EPOCH.elapsed()?.saturating_add(lifetime);
+            let time = now.saturating_add(lifetime);
             let is_valid = time.as_secs() < MAX_EXPIRY_SECONDS;
             is_valid
                 .then_some(time.as_micros() as u64)

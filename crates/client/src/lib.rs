@@ -32,6 +32,7 @@ mod history_audit;
 mod id_audit;
 mod ids;
 pub mod index;
+mod ledger_clock;
 mod legacy_settlements;
 mod options;
 mod pin;
@@ -48,6 +49,8 @@ pub use feed_page::{FeedPage, FeedPosition};
 pub use history_audit::HistoryAuditReport;
 pub use id_audit::{DuplicateId, IdAuditReport};
 pub use ids::{DeriveIdError, derive_id, generate_payment_id};
+#[doc(hidden)]
+pub use ledger_clock::LedgerClock;
 pub use mergeledger_protocol::client::Rejection;
 pub use mergeledger_protocol::config::{
     AdminCommand, Asset, ClusterConfig, NodeRecord, ShardPlacement, TokenRecord,

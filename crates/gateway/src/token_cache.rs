@@ -8,10 +8,10 @@
 //! while a fresh copy has its token.
 
 use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use mergeledger_client::{Client, ClientError};
+use mergeledger_client::{Client, ClientError, LedgerClock};
 use mergeledger_types::{Account, AccountId, Credential, Scope};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::JoinHandle;
@@ -49,14 +49,10 @@ impl Caller {
     }
 }
 
-fn is_expired(scope: &Scope) -> bool {
-    let get_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    scope.expires_at_micros.is_some() && scope.is_expired(get_time())
-}
-
 #[derive(Clone)]
 pub(crate) struct TokenCache {
     client: Client,
+    clock: LedgerClock,
     budgets: BodyBudgets,
     snapshot: Arc<RwLock<TokenSnapshot>>,
     lease: Arc<TokenLease>,
@@ -78,7 +74,8 @@ struct TokenSnapshot {
 impl TokenCache {
     pub fn new(client: Client, budgets: BodyBudgets) -> Self {
         let (snapshot, lease, fetch_lock, renewal) = Default::default();
-        Self { client, budgets, snapshot, lease, fetch_lock, renewal }
+        let clock = LedgerClock::new(client.clone());
+        Self { client, clock, budgets, snapshot, lease, fetch_lock, renewal }
     }
 
     /// After `None`, only [`Self::find_caller`] can decide.
@@ -111,7 +108,7 @@ impl TokenCache {
         if self.lease.confirm_config(self.client.get_quorum_config()).await {
             let config = self.client.get_cached_config();
             return Ok(config.tokens.iter().any(|token| {
-                token.secret_hash == *secret_hash && !is_expired(&token.get_scope())
+                token.secret_hash == *secret_hash && !self.clock.is_expired(&token.get_scope())
             }));
         }
         Ok(self.find_caller(secret_hash).await?.is_some())
@@ -151,7 +148,8 @@ impl TokenCache {
 
     fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Arc<Caller>>) {
         let snapshot = self.lock_snapshot();
-        let caller = snapshot.callers.get(secret_hash).filter(|it| !is_expired(it.get_scope()));
+        let caller =
+            snapshot.callers.get(secret_hash).filter(|it| !self.clock.is_expired(it.get_scope()));
         (snapshot.fetch_time, caller.cloned())
     }
 
@@ -198,6 +196,10 @@ impl TokenCache {
         let barrier_read = self.client.get_current_config();
         let (config, expiry_time) =
             self.lease.fetch_config(barrier_read, self.client.get_quorum_config()).await?;
+        let mut scopes = config.tokens.iter().filter_map(|token| token.scope.as_ref());
+        if scopes.any(|scope| scope.expires_at_micros.is_some()) {
+            self.clock.synchronize_time().await?;
+        }
         let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
         let actors = config.audit_log.actors.iter_actors();
         let actor_ids: HashMap<_, _> = actors

@@ -2,7 +2,7 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
-use mergeledger_client::ClientError;
+use mergeledger_client::{ClientError, LedgerClock};
 use mergeledger_protocol::client::REVOCATION_LEASE;
 use mergeledger_protocol::index::{
     IndexAnswer, IndexQuery, IndexRejection, IndexRequest, IndexResponse,
@@ -30,6 +30,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 struct Service {
     indexer: Arc<Indexer>,
+    clock: LedgerClock,
     endpoint: Endpoint,
     query_permits: Semaphore,
     integrity_check: SharedCheck,
@@ -44,6 +45,7 @@ pub(crate) async fn accept_connections(
 ) {
     let service = Arc::new(Service {
         indexer: Arc::clone(indexer),
+        clock: LedgerClock::new(indexer.client.clone()),
         endpoint: endpoint.clone(),
         query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
         integrity_check: SharedCheck::new(indexer.store.get_min_check_interval()),
@@ -107,8 +109,10 @@ impl Service {
                 .actors
                 .find_certificate_scope(principal);
         }
-        let unix_micros = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let Some(scope) = scope.filter(|scope| !scope.is_expired(unix_micros)) else {
+        if scope.as_ref().is_some_and(|scope| scope.expires_at_micros.is_some()) {
+            self.clock.synchronize_time().await?;
+        }
+        let Some(scope) = scope.filter(|scope| !self.clock.is_expired(scope)) else {
             return Ok(Err(IndexRejection::Revoked));
         };
         let permission = match *query {

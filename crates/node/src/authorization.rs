@@ -82,7 +82,7 @@ impl Authorizer {
     }
 
     /// The monotonic clock covers a pause since the last sample, and block time a slow wall clock.
-    fn get_time(&self, context: &Context) -> u64 {
+    pub fn get_time(&self, context: &Context) -> u64 {
         let (sample_time, unix_micros) = self.clock_sample;
         let clock_micros = unix_micros + (context.now - sample_time).as_micros() as u64;
         clock_micros.max(context.feed.find_block_time_micros().unwrap_or(0))

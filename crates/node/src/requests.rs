@@ -188,6 +188,7 @@ impl RequestHandler {
                     roles.backup_status,
                     context,
                 );
+                status.time_micros = self.authorizer.get_time(context);
                 if !scope.can_read_all() {
                     (status.hottest_accounts, status.counters) = Default::default();
                 }

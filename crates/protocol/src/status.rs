@@ -26,6 +26,8 @@ pub struct NodeStatus {
     pub last_cut_block: BlockNumber,
     /// No block after `last_cut_block` has an earlier time. `None` until a cut has arrived.
     pub last_cut_time_micros: Option<u64>,
+    /// The time by which the node judges the expiry of credentials, since the Unix epoch.
+    pub time_micros: u64,
     /// Of `last_cut_block`.
     pub rules_version: u16,
     /// The minimum over the node's replicas.

@@ -64,3 +64,9 @@ def start_thread(function: Callable[..., object], *arguments: object) -> threadi
 
 def format_cpu_prefix(cores: Iterable[int]) -> list[object]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+def format_clock_prefix(offset: str) -> list[str]:
+    """Returns the command prefix that shifts a program's wall clock, as in `-10m`."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]

@@ -78,7 +78,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         }
         Arguments::Issue { name, scope, hosts, output, deployment } => {
             let client = options.connect_client().await?;
-            let (role, scope) = scope.resolve_scope()?;
+            let (role, scope) = scope.resolve_scope(&client).await?;
             ensure!(hosts.is_empty() || scope.is_none(), "--host takes --role admin, and no scope");
             let record = CertificateRecord { name: name.clone(), role, scope };
             ensure!(

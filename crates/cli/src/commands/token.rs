@@ -31,7 +31,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let client = options.connect_client().await?;
     match arguments {
         Arguments::Create { name, scope } => {
-            let (role, scope) = scope.resolve_scope()?;
+            let (role, scope) = scope.resolve_scope(&client).await?;
             let (secret, record) = generate_token(&name, role);
             let record = TokenRecord { scope, ..record };
             let mut value = json!(ListedCredential::new(name, Some(&record.get_scope()), false));

@@ -67,6 +67,13 @@ impl Client {
         Arc::clone(&self.handle.drivers.get_first_driver().read_snapshot().config)
     }
 
+    pub(crate) async fn get_any_status(&self) -> Result<NodeStatus, ClientError> {
+        match self.send_request(Request::GetStatus).await? {
+            Response::Status(status) => Ok(*status),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
     pub async fn get_node_statuses(&self) -> Vec<(NodeRecord, Result<NodeStatus, ClientError>)> {
         let extract_status = |response| match response {
             Response::Status(status) => Ok(*status),

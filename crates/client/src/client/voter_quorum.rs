@@ -48,9 +48,7 @@ impl Client {
     /// Returns after it has stored another set than `voters` in `known_voters`.
     async fn wait_for_other_voters(&self, voters: &[NodeId]) -> Result<(), ClientError> {
         loop {
-            let Response::Status(status) = self.send_request(Request::GetStatus).await? else {
-                return Err(ClientError::UnexpectedResponse);
-            };
+            let status = self.get_any_status().await?;
             if status.sequencer.voters != voters {
                 *self.handle.known_voters.lock().expect("no holder panics") =
                     status.sequencer.voters;
