@@ -29,6 +29,8 @@ After a restart of one node, its history lacked `actor` for those payments. `aud
 | Check the mark before the node starts | Only voters store committed digests, and the cluster may have moved on. |
 | Treat a block without an actor as corrupt | Certificates of 0.1.0 have none, so no replica could serve such a block. |
 
+**What failed.** The first search went from one credential straight to all combinations, and did not solve the fixture, whose payments have two.
+
 **Tests.** `lost_actors` in the `formats` test opens three clusters that 0.5.0 has damaged. `deferred_actors` in the executor's tests covers the search. The simulator finds the planted bug `CheckpointOmitsActors`.
 
 **Cost.** One to five bytes per deferred payment in a checkpoint. After the upgrade, each replica reads its local history of 0.5.0 once in the background, and starts again after a restart before the end.
@@ -37,5 +39,5 @@ It fetches each block with an operation that has no actor from every sibling. Th
 ## Limits
 
 - An archive object or a tail that a damaged replica has written keeps its missing actors, and so does a restore from it. So does history if every replica lacks the actor. Outcomes are not affected.
-- The search hashes at most 2^24 operations. It covers one credential for all lost payments, and every combination for a few. If a majority also lacks the log of the four blocks before such a checkpoint,
+- The search hashes at most 2^24 operations. It covers one credential for any number of lost payments, two credentials for about 15, and more for fewer. If a majority also lacks the log of the four blocks before such a checkpoint,
   and the ledger stopped within three blocks after it, the shard waits, and `status` says so. Nodes keep 1 GiB of log, unless their disks are nearly full. Fetching those blocks from a sibling was not built.

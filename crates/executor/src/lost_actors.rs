@@ -75,7 +75,7 @@ impl LostActors {
     }
 
     /// Changes nothing unless it finds actors with which `state` has exactly the digest `committed`. It
-    /// tries one actor for all lost payments, and then every combination, up to a fixed amount of work.
+    /// tries one actor for all lost payments, then any two, and then all, up to a fixed amount of work.
     pub fn recover_from_digest(
         &mut self,
         state: &mut LedgerState,
@@ -87,18 +87,22 @@ impl LostActors {
         }
         let (candidates, operations) =
             (list_candidates(actors, state.block), &state.queue.operations);
-        let uniform_choices = (0..candidates.len()).map(|choice| vec![choice; self.0.len()]);
-        let all_choices = std::iter::successors(Some(vec![0; self.0.len()]), |previous| {
-            let index = previous.iter().position(|choice| choice + 1 < candidates.len())?;
-            Some([&vec![0; index][..], &[previous[index] + 1], &previous[index + 1..]].concat())
+        let all_pairs = candidates.iter().enumerate().flat_map(|(index, &first)| {
+            candidates[index + 1..].iter().map(move |&second| vec![first, second])
         });
+        let sets = candidates
+            .iter()
+            .map(|&actor| vec![actor])
+            .chain(all_pairs)
+            .chain([candidates.clone()]);
+        let assignments = sets.flat_map(|set| iter_assignments(set, self.0.len()));
         let lost_flags =
             Vec::from_iter(operations.get_rows().iter().map(|it| self.0.contains(&it.id)));
         let mut guess = operations.clone();
         let compute_digest = state.create_digest_function();
         let attempt_count = (MAX_HASHED_OPERATION_COUNT / operations.len()).max(candidates.len());
-        let is_found = uniform_choices.chain(all_choices).take(attempt_count).any(|choices| {
-            let mut choices = choices.into_iter().map(|choice| candidates[choice]);
+        let is_found = assignments.take(attempt_count).any(|assignment| {
+            let mut choices = assignment.into_iter();
             guess.replace_actors(lost_flags.iter().enumerate().map(|(index, &is_lost)| {
                 is_lost.then(|| choices.next()).flatten().unwrap_or(operations.get_actor(index))
             }));
@@ -116,4 +120,14 @@ impl LostActors {
 fn list_candidates(actors: &Actors, block: BlockNumber) -> Vec<ActorId> {
     let recorded = actors.iter_actors().filter(|(_, actor)| actor.first_block <= block);
     recorded.map(|(id, _)| id).chain([ActorId::NONE]).collect()
+}
+
+/// Yields every list of `length` items of `actors`.
+fn iter_assignments(actors: Vec<ActorId>, length: usize) -> impl Iterator<Item = Vec<ActorId>> {
+    let actor_count = actors.len();
+    let indices = std::iter::successors(Some(vec![0; length]), move |previous| {
+        let digit = previous.iter().position(|index| index + 1 < actor_count)?;
+        Some([&vec![0; digit][..], &[previous[digit] + 1], &previous[digit + 1..]].concat())
+    });
+    indices.map(move |indices| indices.into_iter().map(|index| actors[index]).collect())
 }

@@ -2,8 +2,10 @@
 //! checkpoints omit the actors of deferred payments. `scripts/write-deferred-fixtures` wrote them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use mergeledger_client::{Client, Consistency, generate_payment_id};
+use mergeledger_storage::{Disk, FileDisk, Log, LogOptions, LogRecord, Store};
 use mergeledger_types::*;
 use serde_json::Value;
 
@@ -21,6 +23,19 @@ async fn cluster_whose_nodes_all_have_a_divergence_mark_resumes() {
     wait_for_migration(&cluster, &NODES);
     assert!(NODES.iter().all(|&node| has_removed_mark(&cluster, node)));
     check_restart_and_backup(&mut cluster).await;
+}
+
+/// No log has the blocks that deferred the payments, so only the committed digest has their actors.
+#[tokio::test]
+async fn marked_cluster_resumes_without_the_log_before_its_checkpoints() {
+    let mut cluster = ReleasedCluster::extract_fixture("halted-cluster-0.5.0.tar.xz", &[]);
+    let checkpoint_blocks = NODES.map(|node| remove_checkpointed_effects(&cluster, node));
+    start_nodes(&mut cluster);
+    let last_block = checkpoint_blocks.into_iter().max().unwrap();
+    // The nodes have stopped within three blocks. A payment that those decided has lost its actor.
+    check_outcomes_and_actors(&cluster, |block| !(last_block..last_block + 4).contains(&block))
+        .await;
+    assert!(NODES.iter().any(|&node| has_removed_mark(&cluster, node)));
 }
 
 /// Node 1 has the checkpoint and the log of a separately run copy, also with deferred payments.
@@ -55,6 +70,27 @@ fn start_nodes(cluster: &mut ReleasedCluster) {
     NODES.into_iter().for_each(|node| _ = cluster.start_node(node));
 }
 
+/// Rewrites the log without the effects that the checkpoint of shard 0 covers. Returns its block.
+fn remove_checkpointed_effects(cluster: &ReleasedCluster, node: NodeId) -> BlockNumber {
+    const ENTRY_TAG: u8 = 0;
+    let disk = Arc::new(FileDisk::open(cluster.get_path(&format!("node-{node}/data"))).unwrap());
+    let store = Store::new(disk.clone(), Default::default());
+    let checkpoint_block = store.find_checkpoint_block(ShardId(0)).unwrap();
+    let (options, mut records) =
+        (LogOptions { name_prefix: "log", segment_bytes: 1 << 20 }, Vec::new());
+    let keep_record = |_, header: &[u8], payload: &[u8]| {
+        // The fixture's shard and block numbers are varints of one byte.
+        if header[0] == ENTRY_TAG || header[1] != 0 || u64::from(header[2]) > checkpoint_block.0 {
+            records.push(LogRecord { header: header.to_vec(), payload: payload.to_vec().into() });
+        }
+        Ok(())
+    };
+    drop(Log::open(disk.clone(), options, keep_record).unwrap());
+    disk.list_files("log-").unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
+    Log::open(disk, options, |_, _, _| Ok(())).unwrap().0.append(&records).unwrap();
+    checkpoint_block
+}
+
 fn has_removed_mark(cluster: &ReleasedCluster, node: NodeId) -> bool {
     cluster.read_text(&format!("node-{node}.log")).contains("removing the divergence mark")
 }
@@ -77,8 +113,15 @@ async fn check_restart_and_backup(cluster: &mut ReleasedCluster) {
     cluster.run_successfully(&format!("backup verify --archive {}", archive.display()));
 }
 
-/// Requires new commits, every outcome that a client of the release got, and each capture's actor.
 async fn check_outcomes(cluster: &ReleasedCluster) {
+    check_outcomes_and_actors(cluster, |_| true).await
+}
+
+/// Requires new commits, every outcome that a client of the release got, and no wrong actor.
+async fn check_outcomes_and_actors(
+    cluster: &ReleasedCluster,
+    needs_actor: impl Fn(BlockNumber) -> bool,
+) {
     let client = cluster.connect_client().await;
     let mut last_block = BlockNumber(0);
     for _ in 0..=DEFERRAL_BLOCK_COUNT {
@@ -108,7 +151,9 @@ async fn check_outcomes(cluster: &ReleasedCluster) {
         if let Some((_, amount)) = describe_request(&stored) {
             let expected = ["even", "odd"][amount as usize % 2];
             let actor = actors.find_actor(stored.actor).map(Actor::get_name);
-            assert_eq!(actor.as_deref(), Some(expected), "{stored:?}");
+            if actor.is_some() || needs_actor(stored.outcome.get_block()) {
+                assert_eq!(actor.as_deref(), Some(expected), "{stored:?}");
+            }
             request_count += 1;
         }
     }

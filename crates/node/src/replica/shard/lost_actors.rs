@@ -46,6 +46,10 @@ impl ShardState {
             && let Some(digest) = search.committed_digest
         {
             self.ledger.recover_actors_from_digest(&search.actors, digest);
+            if self.ledger.has_lost_actors() {
+                let deferred_count = self.ledger.get_deferred_count();
+                tracing::warn!(%block, deferred_count, "cannot recover the actors of deferred payments; waiting until the siblings decide them");
+            }
         }
     }
 }
