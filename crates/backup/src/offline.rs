@@ -10,7 +10,7 @@ use mergeledger_archive::Archive;
 use mergeledger_node::{
     ArchiveLimits, ExecutedBlock, HashSeed, NodeError, StoppedNode, execute_stopped_block,
 };
-use mergeledger_protocol::archive::ArchivePosition;
+use mergeledger_protocol::archive::{ArchivePosition, LedgerEnd};
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{ArchiveTask, FileDisk, create_lineage_directory};
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
@@ -48,10 +48,19 @@ pub fn back_up_directories(
     let log_end = StoppedNode::find_log_end(&nodes).context(
         "no directory has the sequencer's log, which holds the assets; add that of a voter",
     )?;
+    let log_directory = &directories[log_end.ledger_index];
+    if !log_end.conflicting_indexes.is_empty() {
+        let others = log_end.conflicting_indexes.iter().map(|&index| directories[index].as_path());
+        bail!(describe_different_histories(log_directory, others));
+    }
+    if let Some(end @ LedgerEnd::Superseded { .. }) = log_end.end {
+        bail!("cannot back up {}: {end}", log_directory.display());
+    }
 
     let shard_count = log_end.config.get_shard_count();
     let replicas = shard_count.iter_shards().map(|shard| list_replicas(&nodes, directories, shard));
     let replicas = replicas.collect::<anyhow::Result<Vec<_>>>()?;
+    replicas.iter().try_for_each(|(shard, replicas)| compare_replicas(*shard, replicas))?;
     let last_blocks = replicas.iter().map(|(_, replicas)| replicas[0].last_block);
     // A block after the sequencer's log may use an asset that the log lacks.
     let logged_block = last_blocks.clone().fold(log_end.last_block, Ord::min);
@@ -168,6 +177,32 @@ fn list_replicas<'a>(
     );
     replicas.sort_by_key(|replica| Reverse(replica.last_block));
     Ok((shard, replicas))
+}
+
+/// Fails if two of `replicas`, which are sorted by descending block, differ at their last common one.
+fn compare_replicas(shard: ShardId, replicas: &[StoppedReplica]) -> anyhow::Result<()> {
+    for (index, replica) in replicas.iter().enumerate() {
+        let find_digest =
+            |it: &StoppedReplica| it.node.find_effects_digest(shard, replica.last_block);
+        let Some(digest) = find_digest(replica) else { continue };
+        let differs = |other: &&StoppedReplica| find_digest(other).is_some_and(|it| it != digest);
+        if let Some(other) = replicas[..index].iter().find(differs) {
+            bail!(describe_different_histories(other.directory, [replica.directory].into_iter()));
+        }
+    }
+    Ok(())
+}
+
+fn describe_different_histories<'a>(
+    directory: &Path,
+    others: impl Iterator<Item = &'a Path>,
+) -> String {
+    format!(
+        "the history of {} differs from that of {}, so one side is from a copy of the cluster that \
+         ran separately, or is outdated or corrupt; pass only the current directories of the real cluster",
+        directory.display(),
+        Vec::from_iter(others.map(|path| path.display().to_string())).join(" and ")
+    )
 }
 
 /// Returns the first success of `read_replica` among the replicas that reach `block`, and the later ones.

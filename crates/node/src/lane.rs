@@ -48,7 +48,7 @@ pub enum Lane {
     ArchiveRead,
     /// Local deletion, the index of deleted blocks, and the archive's scrub.
     ArchiveMaintenance,
-    /// The leader's heads in the archive.
+    /// The leader's heads in the archive, and the other nodes' probes of them.
     Head,
 }
 

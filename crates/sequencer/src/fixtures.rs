@@ -69,6 +69,7 @@ pub(crate) fn create_entries() -> Vec<Entry> {
         Entry::RecordHead(11),
         Entry::RecordAudit(BlockNumber(3)),
         Entry::EndLedger(LedgerEnd::Sealed { block: BlockNumber(4) }),
+        Entry::RequireHead,
     ]
 }
 
@@ -87,8 +88,10 @@ fn create_archive_vote() -> ArchiveVote {
 pub(crate) fn create_final_state() -> State {
     let mut state = create_initial_state();
     state.last_block = BlockNumber(4);
-    // Other tests continue this state, and no cut follows an end.
-    let entries = create_entries().into_iter().filter(|it| !matches!(it, Entry::EndLedger(_)));
+    // Other tests continue this state, and no cut follows these entries.
+    let entries = create_entries()
+        .into_iter()
+        .filter(|it| !matches!(it, Entry::EndLedger(_) | Entry::RequireHead));
     entries.for_each(|entry| state.apply_entry(&entry));
     state
 }
@@ -210,6 +213,7 @@ pub(crate) fn create_messages() -> Vec<Message> {
         Message::Forward { destination: NODE, payload: "message".into() },
         Message::Forwarded { source: NODE, payload: "message".into() },
         Message::ArchiveVotes(vec![create_archive_vote()]),
+        Message::ArchiveReached { lineage: Lineage(7), seal: None },
         Message::ProbeResponse {
             id: probe,
             status: Box::new(create_recovery_status()),

@@ -172,6 +172,9 @@ impl Leader {
                 self.checkpoint_votes
                     .extend(votes.into_iter().map(|it| ((it.shard, from, it.is_upload), it)));
             }
+            Message::ArchiveReached { lineage, seal } if self.state.lineage == Some(lineage) => {
+                self.heads.handle_probe_report(context.now, from, seal)
+            }
             Message::FetchCurrentBlock(id) => self.barriers.queue_request(from, id),
             _ => {}
         }
@@ -238,9 +241,12 @@ impl Leader {
             return;
         }
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
+        self.heads.detect_standstill(context.now, &self.state, || {
+            member.get_clocks_mut().estimate_unix_micros(context, &self.state.membership.voters)
+        });
         let committed = member.get_applied_state().expect("a leader has a state");
         let has_attempted_head = self.heads.poll_attempts(context, committed);
-        self.propose_head_entries(false);
+        self.propose_head_entries(context, false);
         self.propose_newest_rules(context);
         if has_attempted_head
             && self.owns_lineage()
@@ -260,7 +266,7 @@ impl Leader {
                 let votes = std::mem::take(&mut self.checkpoint_votes).into_values().collect();
                 self.propose_entry(Entry::CheckpointVotes(votes));
             }
-            self.propose_head_entries(true);
+            self.propose_head_entries(context, true);
             self.propose_entry(entry);
             self.update_controllers(context);
         }
@@ -281,7 +287,9 @@ impl Leader {
         if !self.proposals.is_empty() {
             member.propose_entries(&std::mem::take(&mut self.proposals));
         } else if should_transfer {
-            member.transfer_leadership(context);
+            member.transfer_leadership(context, |_| true);
+        } else if let successors @ [_, ..] = &self.heads.list_successors(context)[..] {
+            member.transfer_leadership(context, |node| successors.contains(&node));
         }
     }
 
@@ -315,14 +323,14 @@ impl Leader {
         self.distributor.routes = Arc::clone(self.routes.get_routes());
     }
 
-    fn propose_head_entries(&mut self, is_cutting: bool) {
-        for entry in self.heads.list_entries(&self.state, is_cutting) {
+    fn propose_head_entries(&mut self, context: &Context, is_cutting: bool) {
+        for entry in self.heads.list_entries(context, &self.state, is_cutting) {
             self.propose_entry(entry);
         }
     }
 
     fn owns_lineage(&self) -> bool {
-        self.state.ownership.get_ledger_state().owns_lineage()
+        self.state.ownership.get_ledger_state().owns_lineage() && !self.heads.is_head_required()
     }
 
     fn is_membership_changing(&self) -> bool {

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
+use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote, Seal};
 use mergeledger_protocol::{
     config::AdminCommand,
     cut::ReplicaReport,
@@ -15,7 +15,7 @@ use mergeledger_protocol::{
     positional,
     routes::Routes,
 };
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Principal};
+use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{Ancestry, PromisedBallots};
@@ -82,6 +82,11 @@ pub(crate) enum Message {
     /// From a node to the leader.
     ArchiveVotes(Vec<ArchiveVote>),
     CheckpointVotes(Vec<CheckpointVote>),
+    /// From a node to the leader: it has read the newest head of `lineage`, which has `seal`.
+    ArchiveReached {
+        lineage: Lineage,
+        seal: Option<Seal>,
+    },
 }
 
 /// A command, and what the leader checks before it proposes it.
@@ -103,6 +108,7 @@ impl Message {
                 | Self::Reports(_)
                 | Self::ArchiveVotes(_)
                 | Self::CheckpointVotes(_)
+                | Self::ArchiveReached { .. }
                 | Self::Register { .. }
                 | Self::FetchCurrentBlock(_)
                 | Self::CurrentBlock { .. }

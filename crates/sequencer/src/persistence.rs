@@ -55,7 +55,7 @@ pub(crate) struct Record {
 pub(crate) struct StoredState {
     pub marker_file: MarkerFile,
     pub promised_ballot: Ballot,
-    promised_ballots: PromisedBallots,
+    pub promised_ballots: PromisedBallots,
     pub log: Option<VoterLog>,
     /// The boot nonce and sequence number of the last record in `log`.
     last_record_id: (u64, u64),

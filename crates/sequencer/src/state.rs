@@ -76,6 +76,8 @@ pub(crate) enum Entry {
     RecordHead(u64),
     /// The leader's audit has found this block restorable.
     RecordAudit(BlockNumber),
+    /// The archive may have a seal, so no cut follows until a head is recorded, or waived.
+    RequireHead,
     EndLedger(LedgerEnd),
 }
 
@@ -253,6 +255,7 @@ impl State {
             Entry::CheckpointVotes(votes) => apply_checkpoint_votes(self, votes),
             Entry::RecordHead(number) => record_head(self, *number),
             Entry::RecordAudit(block) => Arc::make_mut(&mut self.archive).audited_block = *block,
+            Entry::RequireHead => self.ownership.require_head(),
             Entry::EndLedger(end) => self.ownership.end_ledger(*end),
             &Entry::RaiseRulesVersion(version) => {
                 let first_block = self.last_block + 1;

@@ -44,9 +44,11 @@ impl ArchiveAction {
     pub(crate) fn draw(random: &mut Random) -> Self {
         let (error_rate, delay) =
             (random.choose_item(&[0.1, 0.5, 1.0]), random.draw_millis(50..=3000));
+        let node = NodeId(random.choose_item(&[1, 2, 3]));
         random.choose_weighted(&[
             (Self::SetErrorRate(error_rate), 3),
             (Self::SetDelay(delay), 2),
+            (Self::DisconnectNode(node), 2),
             (Self::CorruptObject, 2),
             (Self::RemoveObject, 2),
             (Self::CorruptWrites, 1),

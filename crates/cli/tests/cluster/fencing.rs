@@ -1,6 +1,7 @@
 //! One copy of a cluster owns a lineage: restores, seals, rehearsals and old disks.
 
 mod known_bugs;
+mod offline_backups;
 mod restores;
 
 use std::path::{Path, PathBuf};

@@ -65,6 +65,11 @@ impl StoppedNode {
         Some(block + sources.len() as u64)
     }
 
+    /// Returns the hash of the shard's effects through `block`, if the log has that block.
+    pub fn find_effects_digest(&self, shard: ShardId, block: BlockNumber) -> Option<u64> {
+        Some(self.shard_logs.get(&shard)?.find_link(block)?.0.digest)
+    }
+
     /// Returns `None` if none of `nodes` has been a voter.
     pub fn find_log_end(nodes: &[Self]) -> Option<StoredLogEnd> {
         StoredLogEnd::from_ledgers(nodes.iter().map(|node| (node.id, &node.ledger)))

@@ -49,7 +49,7 @@ pub enum Seal {
 pub enum LedgerState {
     #[default]
     Open,
-    /// After a recovery without a quorum, until the leader has succeeded the newest head.
+    /// After a recovery, a standstill or a corrupt head, until the leader has succeeded the newest head.
     AwaitingHead,
     /// No operation follows `block`. The ledger ends once that block is restorable.
     Sealing {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mergeledger_protocol::extensible::decode;
 use mergeledger_protocol::routes::Routes;
-use mergeledger_types::MonotonicTime;
+use mergeledger_types::{MonotonicTime, NodeId};
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, Ready, StateRole};
@@ -240,30 +240,32 @@ impl RaftMember {
         self.confirmed_check_number >= check_number
     }
 
-    /// Starts a transfer if another voter has the whole log, so that the transfer is immediate.
-    pub fn transfer_leadership(&mut self, context: &Context) {
+    /// Starts a transfer if an eligible voter has the whole log, so that the transfer is immediate.
+    pub fn transfer_leadership(&mut self, context: &Context, is_eligible: impl Fn(NodeId) -> bool) {
         let retry_delay = context.limits.election_timeout * 3;
         if self.last_transfer_time.is_some_and(|time| context.now - time < retry_delay) {
             return;
         }
-        if let Some(successor) = self.find_successor(context) {
+        if let Some(successor) = self.find_successor(context, is_eligible) {
             self.last_transfer_time = Some(context.now);
             self.node.transfer_leader(successor.0);
         }
     }
 
     /// Prefers a voter whose node is not substituted.
-    fn find_successor(&self, context: &Context) -> Option<MemberId> {
+    fn find_successor(
+        &self,
+        context: &Context,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<MemberId> {
         let last_index = self.node.raft.raft_log.last_index();
-        let is_substituted = |&id: &MemberId| {
-            let mut voters =
-                self.get_applied_state().into_iter().flat_map(|it| &it.membership.voters);
-            voters.any(|voter| voter.id == id && self.routes.is_substituted(voter.node))
-        };
-        let candidates = self.list_other_voters().into_iter().filter(|&id| {
-            self.links.is_responsive(context, id) && self.get_matched_index(id) == last_index
+        let candidates = self.get_applied_state()?.membership.voters.iter().filter(|voter| {
+            voter.id != self.links.identity.id
+                && is_eligible(voter.node)
+                && self.links.is_responsive(context, voter.id)
+                && self.get_matched_index(voter.id) == last_index
         });
-        candidates.min_by_key(is_substituted)
+        Some(candidates.min_by_key(|voter| self.routes.is_substituted(voter.node))?.id)
     }
 
     pub fn handle_message(
@@ -415,7 +417,7 @@ impl RaftMember {
         if self.node.raft.lead_transferee.is_none()
             && self.commit_timer.is_leader_slow(context.now, indexes.committed)
         {
-            self.transfer_leadership(context);
+            self.transfer_leadership(context, |_| true);
             if self.node.raft.lead_transferee.is_some() {
                 tracing::warn!("the sequencer's leader is slow, and transfers the leadership");
                 self.commit_timer.record_transfer(indexes.committed);

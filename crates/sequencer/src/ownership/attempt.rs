@@ -1,4 +1,5 @@
 //! The blocking part of a head: it checks the archive's newest one, and writes the successor.
+//! A *probe* is the attempt of a node that does not lead. It only reads.
 
 use std::{io, sync::Arc};
 
@@ -17,10 +18,13 @@ use crate::state::{Ballot, LogPosition, State};
 const MAX_WRITE_COUNT: usize = 3;
 
 pub struct HeadAttempt {
-    pub(super) leadership: Leadership,
+    /// `None` for a probe.
+    pub(super) leadership: Option<Leadership>,
     pub(super) start_time: MonotonicTime,
     /// Committed, so that every later leader's log has its position.
     pub(super) state: Box<State>,
+    /// The last head that this leader has written, which `state` may lack.
+    pub(super) written_number: u64,
     /// A head that has stayed the newest one for the whole watch of a recovered leader.
     pub(super) idle_number: Option<u64>,
     #[cfg(feature = "planted-bugs")]
@@ -28,7 +32,7 @@ pub struct HeadAttempt {
 }
 
 pub struct HeadResult {
-    pub(super) leadership: Leadership,
+    pub(super) leadership: Option<Leadership>,
     pub(super) start_time: MonotonicTime,
     pub(super) outcome: Result<Outcome, StorageError>,
 }
@@ -39,6 +43,13 @@ pub(super) enum Outcome {
         pruning_error: Option<StorageError>,
     },
     Ended(LedgerEnd),
+    /// The newest head is corrupt, and not known to be this cluster's. So it may be a seal.
+    CorruptHead(StorageError),
+    /// The newest head has `seal`. Without one, the location is the ledger's current archive.
+    Probed {
+        lineage: Lineage,
+        seal: Option<Seal>,
+    },
     /// The newest head has `number`, and its writer may still be running.
     Observed {
         number: u64,
@@ -51,19 +62,47 @@ pub(super) enum Outcome {
 }
 
 impl HeadAttempt {
+    pub(super) fn new_probe(start_time: MonotonicTime, state: &State) -> Self {
+        Self {
+            leadership: None,
+            start_time,
+            state: Box::new(state.clone()),
+            written_number: 0,
+            idle_number: None,
+            #[cfg(feature = "planted-bugs")]
+            accepts_any_head: false,
+        }
+    }
+
     /// Blocks. Pass the result to [`crate::Sequencer::handle_head_result`].
     pub fn run(self, archive: &dyn ObjectStore) -> HeadResult {
-        let lineage = self.state.lineage.expect("a leader's state has a lineage");
-        let outcome = self.write_head(Heads { archive, lineage });
+        let lineage = self.state.lineage.expect("an attempt's state has a lineage");
+        let heads = Heads { archive, lineage };
+        let outcome = match self.leadership {
+            Some(_) => self.write_head(heads),
+            None => self.probe_archive(heads),
+        };
         HeadResult { leadership: self.leadership, start_time: self.start_time, outcome }
+    }
+
+    fn probe_archive(&self, heads: Heads) -> Result<Outcome, StorageError> {
+        let newest_number = heads.find_newest_number()?;
+        let seal = match read_head(heads, newest_number) {
+            Err(error) if is_corruption(&error) => None,
+            result => result?.seal,
+        };
+        if seal.is_none() {
+            self.check_archive(heads, newest_number)?;
+        }
+        Ok(Outcome::Probed { lineage: heads.lineage, seal })
     }
 
     fn write_head(&self, heads: Heads) -> Result<Outcome, StorageError> {
         let (recorded_number, head) = (self.state.archive.head_number, self.create_head());
         for _ in 0..MAX_WRITE_COUNT {
             let newest_number = heads.find_newest_number()?;
-            if let Some(end) = self.find_end(heads, newest_number)? {
-                return Ok(Outcome::Ended(end));
+            if let Some(outcome) = self.check_newest_head(heads, newest_number)? {
+                return Ok(outcome);
             }
             let is_recovered = self.state.ownership.head_check == HeadCheck::Pending;
             // Disks from after the newest head have its position, but can lack later blocks.
@@ -73,7 +112,10 @@ impl HeadAttempt {
                     return Ok(Outcome::LaterTail { head_number: newest_number, block });
                 }
             }
-            self.prepare_archive(heads, newest_number)?;
+            self.check_archive(heads, newest_number)?;
+            if self.is_first_head() {
+                create_archive_marker(heads.archive, heads.lineage)?;
+            }
             if is_recovered && newest_number > 0 && self.idle_number != Some(newest_number) {
                 return Ok(Outcome::Observed { number: newest_number });
             }
@@ -90,21 +132,24 @@ impl HeadAttempt {
         Err(create_error(heads.lineage, "no new head appears as the newest one in its listing"))
     }
 
-    fn find_end(&self, heads: Heads, number: u64) -> Result<Option<LedgerEnd>, StorageError> {
-        let head = match (number > 0).then(|| heads.read_head(number)) {
-            None => return Ok(None),
-            // This cluster wrote it. A later corrupt head may be a seal.
-            Some(Err(error))
-                if error.is_object_loss() && number <= self.state.archive.head_number =>
-            {
+    /// Returns `None` if the head `number` may get a successor.
+    fn check_newest_head(
+        &self,
+        heads: Heads,
+        number: u64,
+    ) -> Result<Option<Outcome>, StorageError> {
+        let is_own = number <= self.state.archive.head_number.max(self.written_number);
+        let head = match read_head(heads, number) {
+            Err(error) if error.is_object_loss() && (is_own || self.is_waived()) => {
                 return Ok(None);
             }
-            Some(Err(error)) if error.is_object_loss() && self.is_waived() => return Ok(None),
-            Some(result) => result?,
+            Err(error) if is_corruption(&error) => return Ok(Some(Outcome::CorruptHead(error))),
+            result => result?,
         };
         let foreign_ledger = head.ledger.filter(|ledger| !self.has_position(ledger.position));
-        Ok(head.seal.map(LedgerEnd::from).or(foreign_ledger
-            .map(|ledger| LedgerEnd::Superseded { head_number: number, block: ledger.last_block })))
+        let foreign_end = foreign_ledger
+            .map(|ledger| LedgerEnd::Superseded { head_number: number, block: ledger.last_block });
+        Ok(head.seal.map(LedgerEnd::from).or(foreign_end).map(Outcome::Ended))
     }
 
     fn has_position(&self, position: HeadPosition) -> bool {
@@ -120,7 +165,7 @@ impl HeadAttempt {
     }
 
     /// Fails unless the location is the ledger's current archive, or may become its first one.
-    fn prepare_archive(&self, heads: Heads, newest_number: u64) -> Result<(), StorageError> {
+    fn check_archive(&self, heads: Heads, newest_number: u64) -> Result<(), StorageError> {
         let (Heads { archive, lineage }, recorded) = (heads, &self.state.archive);
         if let Some(original) = recorded.rehearsed_lineage.filter(|_| newest_number == 0) {
             let names = archive.list_object_names(&format!("{original}/backup/points"));
@@ -128,12 +173,16 @@ impl HeadAttempt {
                 return Err(create_error(original, "a rehearsal must not use this archive"));
             }
         }
-        if recorded.head_number == 0 && !recorded.has_vote() {
-            return create_archive_marker(archive, lineage);
+        if self.is_first_head() {
+            return Ok(());
         }
         check_archive_marker(archive, lineage)?;
         let min_number = if self.is_waived() { 0 } else { recorded.head_number };
         heads.check_newest_number(newest_number, min_number)
+    }
+
+    fn is_first_head(&self) -> bool {
+        self.state.archive.head_number == 0 && !self.state.archive.has_vote()
     }
 
     fn is_waived(&self) -> bool {
@@ -159,6 +208,15 @@ impl HeadAttempt {
         let final_block = ownership.final_block.filter(|&block| block <= archive.audited_block);
         Head { ledger: Some(ledger), seal: final_block.map(|block| Seal::Final { block }) }
     }
+}
+
+/// Returns an empty head for the `number` 0.
+fn read_head(heads: Heads, number: u64) -> Result<Head, StorageError> {
+    if number == 0 { Ok(Head::default()) } else { heads.read_head(number) }
+}
+
+fn is_corruption(error: &StorageError) -> bool {
+    matches!(error, StorageError::Archive { failure: ArchiveFailure::Corrupt(_), .. })
 }
 
 fn create_error(lineage: Lineage, reason: impl ToString) -> StorageError {

@@ -2,9 +2,10 @@
 //!
 //! The leader's [`writer`] starts an [`attempt`] per second, and turns its result into an entry. So an
 //! end is as durable as a block, and a deposed leader, whose log lacks its successor's heads, cannot
-//! commit one.
+//! commit one. Every other node's [`prober`] reports a seal, and whether it can use the archive.
 
 mod attempt;
+mod prober;
 mod writer;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Serialize};
 
 pub use self::attempt::{HeadAttempt, HeadResult};
+pub(crate) use self::prober::ArchiveProber;
 pub(crate) use self::writer::HeadWriter;
 use crate::state::State;
 
@@ -63,6 +65,10 @@ impl Ownership {
 
     pub fn end_ledger(&mut self, end: LedgerEnd) {
         self.end.get_or_insert(end);
+    }
+
+    pub fn require_head(&mut self) {
+        self.head_check = HeadCheck::Pending;
     }
 
     pub fn waive_head_check(&mut self) {

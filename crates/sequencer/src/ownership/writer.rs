@@ -1,25 +1,35 @@
-//! When the leader attempts a head, and when it may cut.
+//! When the leader attempts a head, when it may cut, and when it hands over to a node with the archive.
 //!
-//! Cuts wait for an attempt, but never for its success, so an archive outage halts nothing.
+//! Cuts wait for an attempt, but not for its success, so an archive outage halts no running cluster.
+//! They need a written head only if a seal is likely: after a standstill that a restore could take for
+//! a stop, and after a corrupt head that this cluster may not have written.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use mergeledger_protocol::archive::{LedgerEnd, LedgerState};
-use mergeledger_types::{BlockNumber, MonotonicTime};
+use mergeledger_protocol::archive::{LedgerEnd, LedgerState, Seal};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
+use super::HeadCheck;
 use super::attempt::{HeadAttempt, HeadResult, Outcome};
 use crate::context::Context;
 use crate::message::Leadership;
 use crate::state::{Entry, State};
 
-const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 /// A cut needs an attempt that started within this time. So one from before a pause does not count.
-const MAX_ATTEMPT_AGE: Duration = Duration::from_secs(2);
+pub(super) const MAX_ATTEMPT_AGE: Duration = Duration::from_secs(2);
 /// Below `MAX_ATTEMPT_AGE - ATTEMPT_INTERVAL`, so that an archive that hangs delays no further cut.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(800);
 /// A recovered leader succeeds only a head that has stayed the newest for this long. If its disks are
 /// copies, the running original writes a head meanwhile, and so keeps the lineage.
 const WATCH_DURATION: Duration = ATTEMPT_INTERVAL.saturating_mul(2);
+/// Half of a restore's watch, which can start a few seconds before the standstill if heads are slow.
+const MAX_STANDSTILL_DURATION: Duration = Duration::from_secs(5);
+/// A leader hands over once its attempts have failed for this long.
+const FAILURE_HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Or once none has ended for this long. An attempt has up to three times the requests of a probe,
+/// which counts only within `MAX_ATTEMPT_AGE`.
+const STALL_HANDOVER_TIMEOUT: Duration = MAX_ATTEMPT_AGE.saturating_mul(3);
 
 pub(crate) struct HeadWriter {
     leadership: Leadership,
@@ -37,6 +47,14 @@ pub(crate) struct HeadWriter {
     /// The fields of the last [`Outcome::LaterTail`].
     later_tail: Option<(u64, BlockNumber)>,
     error: Option<String>,
+    /// No cut is permitted until an attempt that started at this time or later has written a head.
+    min_write_time: Option<MonotonicTime>,
+    last_poll_time: Option<MonotonicTime>,
+    /// When an attempt last reached the archive, or else when this leader started or resumed.
+    contact_time: MonotonicTime,
+    has_last_attempt_failed: bool,
+    /// When each other node last reported that it reaches the archive.
+    probe_times: BTreeMap<NodeId, MonotonicTime>,
 }
 
 impl HeadWriter {
@@ -53,7 +71,61 @@ impl HeadWriter {
             watched_head: None,
             later_tail: None,
             error: None,
+            min_write_time: None,
+            last_poll_time: None,
+            contact_time: MonotonicTime::default(),
+            has_last_attempt_failed: false,
+            probe_times: BTreeMap::new(),
         }
+    }
+
+    /// Requires a new head if the cluster may have stood still. A new leader can tell only by the time of
+    /// the last cut, and by `estimate_unix_micros`. Must precede [`Self::poll_attempts`].
+    pub fn detect_standstill(
+        &mut self,
+        now: MonotonicTime,
+        state: &State,
+        estimate_unix_micros: impl FnOnce() -> u64,
+    ) {
+        let last_poll_time = self.last_poll_time.replace(now);
+        let duration = last_poll_time.map(|time| now - time).unwrap_or_else(|| {
+            let cut_age = estimate_unix_micros().abs_diff(state.last_timestamp_micros);
+            Duration::from_micros(cut_age).saturating_sub(state.config.block_interval)
+        });
+        if duration >= MAX_STANDSTILL_DURATION && state.archive.head_number > 0 {
+            self.min_write_time = Some(now);
+        }
+        if duration >= MAX_STANDSTILL_DURATION || last_poll_time.is_none() {
+            self.contact_time = now;
+        }
+        if state.ownership.head_check == HeadCheck::Waived {
+            self.min_write_time = None;
+        }
+    }
+
+    pub fn is_head_required(&self) -> bool {
+        self.min_write_time.is_some()
+    }
+
+    /// `node` has read the newest head of this ledger's lineage.
+    pub fn handle_probe_report(&mut self, now: MonotonicTime, node: NodeId, seal: Option<Seal>) {
+        self.end = self.end.or(seal.map(LedgerEnd::from));
+        self.probe_times.insert(node, now);
+    }
+
+    pub fn is_archive_unusable(&self, context: &Context) -> bool {
+        let timeout = match self.has_last_attempt_failed {
+            true => FAILURE_HANDOVER_TIMEOUT,
+            false => STALL_HANDOVER_TIMEOUT,
+        };
+        self.end.is_none() && (!context.has_archive || context.now - self.contact_time >= timeout)
+    }
+
+    /// Returns the nodes that have just reached the archive, if this leader cannot use it.
+    pub fn list_successors(&mut self, context: &Context) -> Vec<NodeId> {
+        self.probe_times.retain(|_, time| context.now - *time < MAX_ATTEMPT_AGE);
+        let nodes = self.probe_times.keys().copied();
+        if self.is_archive_unusable(context) { nodes.collect() } else { Vec::new() }
     }
 
     /// Queues an attempt if one is due. Returns whether the attempts permit a cut now.
@@ -70,7 +142,8 @@ impl HeadWriter {
             context.poll_deadline(context.now + ATTEMPT_TIMEOUT);
             self.last_start_time = Some(context.now);
             self.queued_attempt = Some(HeadAttempt {
-                leadership: self.leadership,
+                leadership: Some(self.leadership),
+                written_number: self.written_number,
                 start_time: context.now,
                 state: Box::new(committed.clone()),
                 idle_number: (self.watched_head)
@@ -89,19 +162,29 @@ impl HeadWriter {
     pub fn handle_result(&mut self, now: MonotonicTime, result: HeadResult) {
         let HeadResult { leadership, start_time, outcome } = result;
         // The log of an earlier leadership lacks the heads of the leaders since then.
-        if leadership != self.leadership {
+        if leadership != Some(self.leadership) {
             return;
         }
         self.finished_start_time = self.finished_start_time.max(Some(start_time));
+        self.has_last_attempt_failed = outcome.is_err();
+        if outcome.is_ok() {
+            self.contact_time = now;
+        }
         let error = match outcome {
             Ok(Outcome::Written { number, pruning_error }) => {
                 self.written_number = number;
+                self.min_write_time.take_if(|time| start_time >= *time);
                 pruning_error
             }
             Ok(Outcome::Ended(end)) => {
                 self.end = Some(end);
                 None
             }
+            Ok(Outcome::CorruptHead(error)) => {
+                self.min_write_time = self.min_write_time.max(Some(start_time));
+                Some(error)
+            }
+            Ok(Outcome::Probed { .. }) => unreachable!("a probe has no leadership"),
             Ok(Outcome::Observed { number }) => {
                 if self.watched_head.is_none_or(|(watched_number, _)| watched_number != number) {
                     self.next_attempt_time = now + WATCH_DURATION;
@@ -126,14 +209,21 @@ impl HeadWriter {
     }
 
     /// Returns the entries that `state` lacks. Most wait for a cut, to share its Raft round trip.
-    pub fn list_entries(&self, state: &State, is_cutting: bool) -> Vec<Entry> {
+    pub fn list_entries(&self, context: &Context, state: &State, is_cutting: bool) -> Vec<Entry> {
         // A slow attempt can list the tail of a block that this leader has cut meanwhile.
         let tail_end = (self.later_tail.filter(|&(_, block)| block > state.last_block))
             .map(|(head_number, block)| LedgerEnd::Superseded { head_number, block });
         let is_due = match (state.ownership.get_ledger_state(), self.end.or(tail_end)) {
             (LedgerState::Ended(_), _) => false,
             (_, Some(end)) => return vec![Entry::EndLedger(end)],
-            (LedgerState::AwaitingHead, None) => true,
+            (LedgerState::AwaitingHead, None) => !self.is_head_required(),
+            // The entry shows the wait in every status, and lets an operator waive it.
+            _ if self.is_head_required() => {
+                let is_overdue =
+                    !context.has_archive || self.finished_start_time >= self.min_write_time;
+                let is_checked = state.ownership.head_check == HeadCheck::Passed;
+                return Vec::from_iter((is_overdue && is_checked).then_some(Entry::RequireHead));
+            }
             (LedgerState::Open | LedgerState::Sealing { .. }, None) => is_cutting,
         };
         let number = Some(self.written_number).filter(|&it| it > state.archive.head_number);

@@ -1,4 +1,4 @@
-//! The node's side of the archive's heads: it runs the leader's attempts, and obeys their result.
+//! The node's side of the archive's heads: it runs attempts and probes, and obeys their result.
 
 use mergeledger_protocol::archive::LedgerState;
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime};
@@ -14,14 +14,27 @@ impl Sequencer {
 
     /// Call it after each poll, unless an attempt is running.
     pub fn take_head_attempt(&mut self) -> Option<HeadAttempt> {
-        self.leader.as_mut()?.heads.take_attempt()
+        let probe = self.prober.take_probe();
+        self.leader.as_mut().map_or(probe, |leader| leader.heads.take_attempt())
     }
 
     pub fn handle_head_result(&mut self, now: MonotonicTime, result: HeadResult) {
         self.context.now = now;
-        if let Some(leader) = &mut self.leader {
+        if let Some(report) = self.prober.create_report(now, &result) {
+            self.send_to_leader(report);
+        } else if let Some(leader) = &mut self.leader {
             leader.heads.handle_result(now, result);
             self.schedule_poll();
+        }
+    }
+
+    pub(super) fn poll_prober(&mut self) {
+        match (&self.leader, self.follower.get_state()) {
+            (Some(leader), _) if leader.heads.is_archive_unusable(&self.context) => {
+                self.prober.start_backoff(self.context.now)
+            }
+            (None, Some(state)) => self.prober.poll_probes(&mut self.context, state),
+            _ => {}
         }
     }
 

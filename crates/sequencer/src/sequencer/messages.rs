@@ -102,6 +102,7 @@ impl Sequencer {
             | Message::Reports(_)
             | Message::ArchiveVotes(_)
             | Message::CheckpointVotes(_)
+            | Message::ArchiveReached { .. }
             | Message::Register { .. }
             | Message::CommandRequest(..)
             | Message::FetchCurrentBlock(_) => {

@@ -23,6 +23,7 @@ use crate::handover::Handover;
 use crate::leader::Leader;
 use crate::marker::Marker;
 use crate::message::{CommandRequest, Leadership, Message};
+use crate::ownership::ArchiveProber;
 use crate::persistence::{MarkerFile, WriteQueue, WriteResult, has_released_marker_file};
 use crate::proxy::ProxySelector;
 use crate::recovery::Recovery;
@@ -48,6 +49,7 @@ pub struct Sequencer {
     current_blocks: CurrentBlockQueue,
     voter: Voter,
     leader: Option<Leader>,
+    prober: ArchiveProber,
     recovery: Recovery,
     handover: Option<Handover>,
     last_message_times: BTreeMap<NodeId, MonotonicTime>,
@@ -81,6 +83,7 @@ impl Sequencer {
             current_blocks: CurrentBlockQueue::default(),
             voter: Voter::new(writes, stored.log),
             leader: None,
+            prober: ArchiveProber::default(),
             recovery: Recovery::default(),
             handover: None,
             last_message_times: BTreeMap::new(),
@@ -275,7 +278,7 @@ impl Sequencer {
             Some(blocker.as_deref().unwrap_or("the sequencer's leader"))
         } else if self.get_ledger_state() == LedgerState::AwaitingHead {
             Some(
-                "the archive's newest head, which shows whether these disks are current; make the \
+                "the archive's newest head, which shows whether this copy owns the ledger; make the \
                  archive available, or if it is gone and no other copy of the ledger has run, run \
                  `mergeledger archive declare-gone`",
             )
@@ -380,6 +383,8 @@ impl Sequencer {
             return;
         }
         self.context.node_count = self.directory.get_nodes().len();
+        // A handover ends the leader's role, so the backoff must start before it.
+        self.poll_prober();
         self.poll_consensus();
         self.directory.follow_state(&self.follower, &mut self.voter.writes);
         let report_loss_time = self.router.find_report_loss_time(&self.context);

@@ -1,5 +1,7 @@
 //! Heads and seals. Every other scenario and seed fails if its ledger ends.
 
+mod archive_access;
+
 use std::time::Duration;
 
 use mergeledger_node::Lane;
