@@ -360,8 +360,9 @@ fn bad_object_fails_the_restore_until_it_is_repaired() {
     }
     cluster.run_json(&start);
     LedgerContent::read(&cluster).assert_equal(&content);
-    cluster.run_json(&start);
-    assert!(origin.run_text(&start, 1).contains("already has a ledger"));
+    for founded in [&cluster, &origin] {
+        assert!(founded.run_text(&start, 1).contains("already has a ledger"));
+    }
 }
 
 #[test]
@@ -443,8 +444,8 @@ fn node_files_of_an_earlier_release_found_a_restored_ledger() {
     let directory = cluster.get_directory().display();
     origin.run_json(&format!("init topology.toml --output-directory {directory}"));
     let text = cluster.read_file("node-1.toml");
-    assert!(text.contains(r#""rules":[{"version":5"#));
-    let text = text.replace(r#""rules":[{"version":5"#, r#""rules":[{"version":3"#);
+    assert!(text.contains(r#""rules":[{"version":6"#));
+    let text = text.replace(r#""rules":[{"version":6"#, r#""rules":[{"version":3"#);
     cluster.write_file("node-1.toml", text);
     let _process = BackgroundProcess::spawn(&mut cluster.create_command("start node-1.toml"));
     wait_until("the node runs", || cluster.get_node_statuses().len() == 1);
