@@ -8,7 +8,7 @@ import pytest
 
 from harness.checks import check_promise, poll_until, require_condition, wait_until
 from harness.deployment import Deployment
-from harness.http2 import ErrorCode, Http2Connection
+from harness.http2 import ErrorCode, FrameType, Http2Connection
 from harness.local_cluster import start_local_cluster
 from harness.node_faults import inject_fault
 from harness.operations import build_mint, build_operation
@@ -90,6 +90,34 @@ def test_http2_stream_that_is_reset_before_its_body_refunds_nothing():
     wait_until(lambda: get_remainder() < 100, 60, "the complete refund")
     time.sleep(1)
     check_promise(get_remainder() == 99, f"expected the remainder 99, got {get_remainder()}")
+
+
+@pytest.mark.resources(seconds=10)
+def test_http2_stream_that_a_proxy_ends_early_refunds_nothing():
+    """libraries-11. HAProxy ends an aborted upload like a complete one."""
+    cluster = start_funded_cluster()
+    connection = Http2Connection(cluster.http_ports[1])
+    for key, body in (("empty", b""), ("partial", b'{"amount": '), ("complete", b'{"amount": 4}')):
+        headers = {"authorization": f"Bearer {cluster.token}", "idempotency-key": key}
+        connection.finish_body(connection.start_post("/v1/payments/hold/refunds", headers), body)
+        time.sleep(1)
+    wait_until(
+        lambda: cluster.fetch_json("/v1/payments/hold")["remainder"] != "100", 60, "a refund"
+    )
+    remainder = cluster.fetch_json("/v1/payments/hold")["remainder"]
+    check_promise(remainder == "96", f"expected the remainder 96, got {remainder}")
+
+
+@pytest.mark.resources(seconds=15)
+def test_http2_rejection_before_the_body_does_not_reset_the_upload():
+    """frames-3. curl 7.88 discards a reply that a reset follows."""
+    cluster = start_funded_cluster()
+    connection = Http2Connection(cluster.http_ports[1])
+    for path, key in (("/v1/unknown", "key"), ("/v1/payments/hold/refunds", "a;b")):
+        headers = {"authorization": f"Bearer {cluster.token}", "idempotency-key": key}
+        frame_types = connection.read_frame_types(connection.start_post(path, headers), 3)
+        require_condition(FrameType.HEADERS in frame_types, f"{path} got no reply")
+        check_promise(FrameType.RST_STREAM not in frame_types, f"{path} got {frame_types}")
 
 
 @pytest.mark.resources(seconds=10)

@@ -1,12 +1,14 @@
 //! Reads request bodies within the limits on size, time and total memory.
 
-use std::pin::pin;
+use std::{mem, pin::pin};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::{HeaderMap, StatusCode, header, request::Parts};
+use axum::http::{HeaderMap, StatusCode, Version, header, request::Parts};
 use futures_util::{FutureExt, StreamExt};
 use mergeledger_types::Action;
+use serde::de::IgnoredAny;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::authentication::verify_token;
@@ -18,6 +20,8 @@ use crate::token_cache::{Caller, TokenCache};
 
 /// A pending request holds about this much memory besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A UTF-8 body. `Content-Type` is not checked, because curl's default is wrong, and bearer tokens
 /// leave no cross-site request to guard against.
@@ -32,52 +36,68 @@ pub(crate) struct PendingBody {
     encoding: Result<(), Problem>,
     /// After `Expect: 100-continue` the caller sends nothing unless the body is polled.
     has_expectation: bool,
+    /// Otherwise a proxy can end an aborted upload like a complete one.
+    has_declared_length: bool,
     overhead_bytes: usize,
 }
 
 impl PendingBody {
-    pub fn new(Parts { headers, uri, .. }: &Parts, body: Body) -> Self {
+    pub fn new(Parts { headers, uri, version, .. }: &Parts, body: Body) -> Self {
         Self {
             body,
             encoding: check_encoding(headers),
             has_expectation: headers.contains_key(header::EXPECT),
+            has_declared_length: match *version {
+                Version::HTTP_2 => headers.contains_key(header::CONTENT_LENGTH),
+                _ => !headers.contains_key(header::TRANSFER_ENCODING),
+            },
             overhead_bytes: REQUEST_OVERHEAD_BYTES.max(count_uri_bytes(uri)),
         }
     }
 
     pub async fn read_text(
-        self,
+        mut self,
         tokens: &TokenCache,
         caller: &Caller,
         kind: PoolKind,
     ) -> Result<RequestText, Problem> {
-        let Self { body, encoding, has_expectation, overhead_bytes } = self;
-        let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        let declared_bytes = usize::try_from(self.body.size_hint().lower()).unwrap_or(usize::MAX);
         let is_admin = caller.get_scope().actions.contains(Action::UpdateAccount);
         let kind = if kind == PoolKind::Single && is_admin { PoolKind::Admin } else { kind };
         let (mut permit, max_bytes) =
             (caller.budget.create_permit(kind), kind.get_max_body_bytes());
-        if let Err(problem) = encoding
-            .and_then(|()| check_length(declared_bytes, max_bytes))
-            .and_then(|()| permit.reserve_bytes(overhead_bytes))
-        {
-            discard_unread_body(body, has_expectation);
-            return Err(problem);
-        }
-        let bytes = {
-            let mut reading = pin!(read_body(body, max_bytes, &mut permit));
+        mem::replace(&mut self.encoding, Ok(()))?;
+        check_length(declared_bytes, max_bytes)?;
+        permit.reserve_bytes(self.overhead_bytes)?;
+        let mut bytes = {
+            let mut reading = pin!(read_body(mem::take(&mut self.body), max_bytes, &mut permit));
             match reading.as_mut().now_or_never() {
                 Some(bytes) => bytes?,
                 None => Box::pin(wait_for_body(reading, tokens, caller)).await?,
             }
         };
-        let mut text = String::from_utf8(bytes).map_err(|error| {
+        if bytes.starts_with(BYTE_ORDER_MARK) {
+            bytes.drain(..BYTE_ORDER_MARK.len());
+        }
+        if !self.has_declared_length
+            && serde_json::from_slice::<IgnoredAny>(&bytes).is_err_and(|error| error.is_eof())
+        {
+            return Err(create_incomplete_body_problem(
+                "the body ends before its JSON; a request without fields needs the body {} or the \
+                 header Content-Length: 0"
+                    .to_owned(),
+            ));
+        }
+        let text = String::from_utf8(bytes).map_err(|error| {
             Problem::from_invalid_request(format!("body is not UTF-8: {error}"))
         })?;
-        if text.starts_with('\u{feff}') {
-            text.remove(0);
-        }
         Ok(RequestText { text, memory_permit: permit })
+    }
+}
+
+impl Drop for PendingBody {
+    fn drop(&mut self) {
+        discard_unread_body(mem::take(&mut self.body), self.has_expectation);
     }
 }
 
@@ -156,7 +176,9 @@ fn discard_unread_body(body: Body, has_expectation: bool) {
 fn drain_in_background(body: Body) {
     let mut chunks = body.into_data_stream();
     let mut drain = Box::pin(async move { while let Some(Ok(_)) = chunks.next().await {} });
-    if drain.as_mut().now_or_never().is_none() {
-        tokio::spawn(timeout(BODY_TIMEOUT, drain));
+    if drain.as_mut().now_or_never().is_none()
+        && let Ok(runtime) = Handle::try_current()
+    {
+        runtime.spawn(timeout(BODY_TIMEOUT, drain));
     }
 }

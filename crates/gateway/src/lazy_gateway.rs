@@ -118,7 +118,10 @@ impl LazyGateway {
         let start_time = Instant::now();
         let route = match find_route(request.method(), request.uri().path()) {
             Ok(route) => route,
-            Err(response) => return self.measure_response(start_time, ready(*response)),
+            Err(response) => {
+                discard_body(request);
+                return self.measure_response(start_time, ready(*response));
+            }
         };
         let target = self.select_gateway(route.0, &request, start_time);
         if let Some(gateway) = target.connected.get()

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::FutureExt;
 use mergeledger_client::{Client, SubmitResult};
 use mergeledger_types::{OperationTable, PaymentId};
 use tokio::time::timeout;
 
+use crate::tasks::wait_until_abandoned;
 use crate::token_cache::Caller;
 
 /// Of the legs other than each payment's first.
@@ -39,14 +41,21 @@ impl BatchResults {
     }
 
     /// Submits nothing after a timeout, either of the wait for the token's other batches or of a slice.
+    /// Nor after its caller has left, because the caller's retry waits for the same lock.
     async fn submit_slices(&mut self, caller: &Caller, operations: OperationTable) {
         let client = &caller.client;
-        if let Ok(_guard) = timeout(client.get_timeout(), caller.slice_lock.lock()).await {
+        let guard = tokio::select! {
+            biased;
+            () = wait_until_abandoned() => None,
+            result = timeout(client.get_timeout(), caller.slice_lock.lock()) => result.ok(),
+        };
+        if guard.is_some() {
             let mut slice = OperationTable::default();
             for index in 0..operations.len() {
                 slice.push_from(&operations, index);
                 if (count_extra_legs(&slice) >= SLICE_LEG_COUNT || index + 1 == operations.len())
-                    && !self.submit_slice(client, std::mem::take(&mut slice)).await
+                    && (!self.submit_slice(client, std::mem::take(&mut slice)).await
+                        || wait_until_abandoned().now_or_never().is_some())
                 {
                     break;
                 }

@@ -41,6 +41,13 @@ impl IdempotencyKey {
 /// of the key, so with their true meaning a key that has already paid would pay again.
 fn parse_key(value: &[u8]) -> Result<OperationId, String> {
     let text = str::from_utf8(value).map_err(|error| error.to_string())?;
+    // HTTP/1 strips it, and HTTP/2 forbids it. 0.5.0 has stored such keys, so trimming could pay again.
+    if text.trim_matches([' ', '\t']) != text {
+        return Err(format!(
+            "the header has outer white space, which HTTP/1 would strip. To repeat an earlier \
+             HTTP/2 request that had it, send {text:?} as the field id; otherwise remove it"
+        ));
+    }
     let quoted_text = text.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
     let (key, reserved) = match quoted_text {
         Some(key) => (key, &['"', '\\'][..]),
@@ -90,4 +97,21 @@ pub(crate) async fn submit_operation(
         }
     };
     Err(problem.with_result(response))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// libraries-4
+    #[test]
+    fn key_with_outer_white_space_is_rejected_unless_it_is_quoted() {
+        for value in ["order-1 ", " order-1", "order-1\t", "\"order-1\" "] {
+            let message = parse_key(value.as_bytes()).err().expect(value);
+            assert!(message.contains("white space"), "{message}");
+        }
+        for value in ["order 1", "\"order-1 \""] {
+            assert!(parse_key(value.as_bytes()).is_ok(), "{value}");
+        }
+    }
 }

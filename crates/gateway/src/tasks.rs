@@ -1,5 +1,6 @@
 //! Work that runs outside the task of its connection.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -7,6 +8,10 @@ use axum::response::Response;
 use futures_util::future::{BoxFuture, FutureExt};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
+
+tokio::task_local! {
+    static DETACHED_WRITE: ();
+}
 
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw
 /// a submitted operation, so the handler must keep its memory permit until the operation has a result.
@@ -35,9 +40,15 @@ impl Drop for DetachableWrite {
         if let Some(handler) = self.0.take().filter(|_| !std::thread::panicking())
             && let Ok(runtime) = Handle::try_current()
         {
-            runtime.spawn(handler);
+            runtime.spawn(DETACHED_WRITE.scope((), handler));
         }
     }
+}
+
+/// Ends within a [`DetachableWrite`] whose caller has left. It needs no waker, because the new task
+/// polls the handler at once.
+pub(crate) async fn wait_until_abandoned() {
+    poll_fn(|_| DETACHED_WRITE.try_with(|()| Poll::Ready(())).unwrap_or(Poll::Pending)).await
 }
 
 pub(crate) async fn join_task<T>(task: JoinHandle<T>) -> T {

@@ -1,5 +1,6 @@
 """Writes single HTTP/2 frames, for requests that a library would not leave incomplete."""
 
+import contextlib
 import enum
 import socket
 import struct
@@ -54,3 +55,16 @@ class Http2Connection:
 
     def reset_stream(self, stream: int, code: ErrorCode) -> None:
         self.send_frame(FrameType.RST_STREAM, 0, stream, struct.pack(">I", code))
+
+    def read_frame_types(self, stream: int, silence_seconds: float) -> list[int]:
+        """Returns the types of the frames of `stream`, up to the first silence of that length."""
+        self.socket.settimeout(silence_seconds)
+        received, frame_types = b"", []
+        with contextlib.suppress(TimeoutError):
+            while chunk := self.socket.recv(1 << 16):
+                received += chunk
+        while received:
+            if int.from_bytes(received[5:9], "big") == stream:
+                frame_types.append(received[3])
+            received = received[9 + int.from_bytes(received[:3], "big") :]
+        return frame_types

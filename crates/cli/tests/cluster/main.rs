@@ -1,5 +1,6 @@
 //! Tests of the `mergeledger` binary against clusters of real node processes.
 
+mod abandoned_requests;
 mod access;
 mod archive;
 mod archive_location;
