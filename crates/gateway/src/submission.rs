@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn key_with_outer_white_space_is_rejected_unless_it_is_quoted() {
         for value in ["order-1 ", " order-1", "order-1\t", "\"order-1\" "] {
-            let message = parse_key(value.as_bytes()).err().expect(value);
+            let message = parse_key(value.as_bytes()).expect_err(value);
             assert!(message.contains("white space"), "{message}");
         }
         for value in ["order 1", "\"order-1 \""] {
