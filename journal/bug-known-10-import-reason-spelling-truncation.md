@@ -1,6 +1,6 @@
 # known-10: An import stores another refusal reason, pays another spelling of an ID again, and accepts a truncated file
 
-Status: fixed
+Status: fixed, except for mixed case, and for more than 32 digits in a large file
 
 **Found by** the project itself, which listed it in docs/cli.md. **Promise:** I3, I6.
 
@@ -22,3 +22,12 @@ The check of 500,000 new text IDs took 1.5 s in a debug build, and 0.8 s before 
 
 **Edited IDs: a rule since 0.5.0.** A visibly different ID is a different payment. A payroll whose `may-alice` became `june-alice` is byte for byte next month's file, which must pay.
 The lookups above remain, and get no further guesses. **Failed attempt:** every width of every ID. The check of 500,000 rows then took 90 and 119 s in debug builds, against 0.8 s before in a release build.
+
+**Padding outside the sample: fixed through 32 digits in 0.6.0.** Every new number is now looked up in each width through 32, which covers fixed-width references such as those of 25 or 27 digits. Only wider ones are sampled.
+`padded_id_outside_the_sample_is_found` fails on 0.5.0. The check of 500,000 new numeric IDs needs 15 million lookups instead of 2 million, and took 31 s instead of 11 s (one run each, debug builds, on an overloaded machine).
+Its reads of the archive grow by the same factor.
+
+**Still open.** The ledger stores only the SHA-1 hash of an ID's text, so another spelling can be found only by trying it, and no index added now could cover the stored ones.
+
+- Text with n letters has 2^n cases, so a complete search is impossible: `known_bug_id_that_was_paid_in_mixed_case_is_found`.
+- All widths would be the failed attempt above, with 250 lookups per row on the production nodes: `known_bug_id_with_over_32_digits_outside_the_sample_is_found`.

@@ -34,6 +34,7 @@ const CREDIT_CAP_PER_MONTH: usize = 13;
 const UTC_OFFSET: usize = 14;
 const DEBIT_COUNT_PER_DAY: usize = 15;
 const CREDIT_COUNT_PER_DAY: usize = 16;
+const HELD: usize = 17;
 
 pub(super) struct AccountRecord {
     account: AccountId,
@@ -122,6 +123,7 @@ impl Record for AccountRecord {
         "utc_offset_seconds",
         "debit_count_per_day",
         "credit_count_per_day",
+        "held",
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "id";
@@ -136,6 +138,14 @@ impl Record for AccountRecord {
     fn parse_row(account: AccountId, row: &InputRow, assets: &[Asset]) -> Result<Self, FieldError> {
         let asset = row.parse_required(ASSET, |text| find_asset(assets, text))?.id;
         let opening_balance = row.parse_integer(OPENING_BALANCE)?.unwrap_or(0);
+        if let Some(held @ 1..) = row.parse_integer::<u64>(HELD)? {
+            let message = format!(
+                "is {held}, but an import creates no holds, so these funds would become spendable; \
+                 settle the holds before the export, move the ledger with `backup seal` and a \
+                 restore, or pass --ignore-column held to release them"
+            );
+            return Err(row.create_error(HELD, message));
+        }
         let defaults = Limits::default();
         let limits = Limits {
             floor: row.parse_integer(FLOOR)?.unwrap_or(defaults.floor),
@@ -178,6 +188,10 @@ impl Record for AccountRecord {
         self.opening_balance.into()
     }
 
+    fn moves_money(&self) -> bool {
+        self.opening_balance != 0
+    }
+
     fn iter_accounts(&self) -> impl Iterator<Item = AccountId> {
         std::iter::once(self.account)
     }
@@ -186,23 +200,19 @@ impl Record for AccountRecord {
         derive_operation_id(self.account, Step::Create)
     }
 
-    fn get_payment_body(&self) -> Option<&Body> {
-        None
-    }
-
     fn check_permission(&self, scope: &Scope) -> Result<(), Denial> {
         scope.check_caller_operation(&self.create_opening())
     }
 
     fn predict_outcome(
         &self,
-        stored: Option<StoredOperation>,
+        stored: Option<&StoredOperation>,
         planner: &mut Planner,
     ) -> Prediction {
         if let Some(StoredOperation { operation, outcome, .. }) = stored {
-            let has_same_content = operation == self.create_opening()
-                || Some(operation) == self.create_operation(Step::Create);
-            return Prediction::from_stored(outcome, has_same_content);
+            let has_same_content = *operation == self.create_opening()
+                || Some(operation) == self.create_operation(Step::Create).as_ref();
+            return Prediction::from_stored(*outcome, has_same_content);
         }
         let refusal = Refusal { reason: RefusalReason::AccountExists, account: Some(self.account) };
         let refusal = planner.contains_account(self.account).then_some(refusal);

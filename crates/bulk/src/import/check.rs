@@ -9,10 +9,12 @@ use mergeledger_types::{
     Account, BlockNumber, PaymentId, PaymentSettlements, SettlementRange, StoredOperation,
 };
 
+use super::edited_rows::{check_plain_ids, check_previous_results};
+use super::moved_amounts::list_moved_amounts;
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
 use super::respelling::{MAX_RESPELLING_COUNT, Respelling, check_spellings, find_respellings};
-use super::{Entry, ImportReport, InputFile, Record};
+use super::{Entry, ImportReport, InputFile, PaymentRecord, Record};
 use crate::{BulkError, join_task};
 
 /// Windows whose reads are in flight while an earlier one is planned.
@@ -65,9 +67,10 @@ async fn plan_file<R: Record>(
         .map_ok(|state| join_task(tokio::spawn(read_operations(client.clone(), state))))
         .try_buffered(PREFETCHED_WINDOW_COUNT);
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
-    let mut file_respellings = Vec::new();
+    let (mut file_respellings, mut new_keys, mut first_block) = (Vec::new(), Vec::new(), None);
     while let Some(state) = states.next().await {
         let WindowState { entries, block, accounts, operations, respellings, parents } = state?;
+        first_block.get_or_insert(block);
         file_respellings.extend(respellings);
         if file_respellings.len() > MAX_RESPELLING_COUNT {
             return Err(file_respellings[0].create_error());
@@ -79,17 +82,32 @@ async fn plan_file<R: Record>(
         planner.set_parents(block, parents)?;
         let mut operations = operations.into_iter();
         for mut entry in entries {
+            let stored = entry.record.as_ref().ok().and_then(|_| operations.next().flatten());
             let prediction = entry.record.as_ref().map_or(Prediction::default(), |record| {
-                record.predict_outcome(operations.next().flatten(), &mut planner)
+                record.predict_outcome(stored.as_ref(), &mut planner)
             });
+            let is_new_payment = stored.is_none() && entry.get_payment().is_some();
+            if is_new_payment { &mut new_keys } else { &mut keys }.extend(entry.key);
+            let planned_legs = std::mem::take(&mut planner.planned_legs);
+            if entry.get_payment().is_some_and(PaymentRecord::has_implicit_amount) {
+                let stored_legs = stored.as_ref().and_then(|it| it.actual_legs.as_deref());
+                entry.moved_amounts = list_moved_amounts(stored_legs.unwrap_or(&planned_legs));
+            }
             plan.push_prediction(&entry, prediction)?;
             entry.set_prediction(prediction);
             report.count_entry(&entry, &entry.get_predicted_result());
-            keys.extend(entry.key);
         }
         on_progress(report.rows);
     }
     join_task(reader).await?;
+    if let Some(block) = first_block.filter(|_| !new_keys.is_empty()) {
+        check_previous_results::<R>(client, &input.options, &mut new_keys, block).await?;
+    }
+    // The longer vector is extended, so that the keys are not in memory twice.
+    if new_keys.len() > keys.len() {
+        std::mem::swap(&mut keys, &mut new_keys);
+    }
+    keys.extend(new_keys);
     check_spellings::<R>(&file_respellings, &mut keys)?;
     Ok((report, plan, keys))
 }
@@ -100,7 +118,8 @@ async fn read_accounts<R: Record>(
     entries: Vec<Entry<R>>,
 ) -> Result<WindowState<R>, BulkError> {
     let mut account_ids: HashSet<_> = iter_records(&entries).flat_map(R::iter_accounts).collect();
-    let parent_ids = iter_records(&entries).filter_map(R::get_parent);
+    let parent_ids =
+        entries.iter().filter_map(|it| Some(it.get_payment()?.get_settlement()?.parent));
     let parents =
         read_parents(&client, parent_ids, SettlementRange::NONE, Consistency::Current).await?;
     for state in parents.iter().filter_map(|parent| parent.state.as_ref()) {
@@ -148,11 +167,11 @@ async fn read_operations<R: Record>(
     let valid_entries = state.entries.iter().filter(|entry| entry.record.is_ok());
     let mut new_entries = Vec::new();
     for (entry, stored) in valid_entries.zip(&state.operations) {
-        if stored.is_none() && entry.record.as_ref().is_ok_and(|it| it.get_payment_body().is_some())
-        {
+        if stored.is_none() && entry.get_payment().is_some() {
             new_entries.push(entry);
         }
     }
+    check_plain_ids(&client, &new_entries).await?;
     state.respellings = find_respellings(&client, &state.entries, &new_entries).await?;
     // Another run may still be committing rows, which the balances do not include.
     for operation in &mut state.operations {

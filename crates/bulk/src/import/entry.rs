@@ -3,11 +3,11 @@
 use mergeledger_client::Asset;
 use mergeledger_schema::FieldError;
 use mergeledger_schema::response::describe_settlement_refusal;
-use mergeledger_types::{Refusal, RefusalReason};
+use mergeledger_types::{AssetId, Refusal, RefusalReason};
 use smallvec::{SmallVec, smallvec};
 
 use super::planner::Prediction;
-use super::{Record, RowError, RowResult};
+use super::{PaymentRecord, Record, RowError, RowResult};
 use crate::rows::InputRow;
 
 const ID_COLUMN: usize = 0;
@@ -20,6 +20,8 @@ pub(super) struct Entry<R: Record> {
     pub record: Result<R, Box<RowError>>,
     pub key: Option<R::Key>,
     pub prediction: Prediction,
+    /// What a row without an `amount` transfers: as predicted in the check, and as committed after it.
+    pub moved_amounts: Box<[(AssetId, u64)]>,
 }
 
 impl<R: Record> Entry<R> {
@@ -35,7 +37,12 @@ impl<R: Record> Entry<R> {
             record: record.map_err(|error| RowError::new(row.line, error)),
             key: key.ok(),
             prediction: Prediction::default(),
+            moved_amounts: Box::default(),
         }
+    }
+
+    pub fn get_payment(&self) -> Option<&PaymentRecord> {
+        self.record.as_ref().ok()?.as_payment()
     }
 
     /// Rejects a row that names a wrong account or payment, so that its ID stays free for the corrected row.

@@ -31,6 +31,7 @@ pub(super) struct InputFile<R: Record> {
     version: OnceLock<(u64, SystemTime)>,
     has_changed: AtomicBool,
     is_stopped: AtomicBool,
+    is_timed_out: AtomicBool,
     has_forbidden_row: AtomicBool,
     unterminated_row: OnceLock<UnterminatedRow>,
 }
@@ -38,7 +39,7 @@ pub(super) struct InputFile<R: Record> {
 impl<R: Record> InputFile<R> {
     pub fn new(options: ImportOptions, assets: Vec<Asset>, scope: Scope) -> Self {
         let (plan, repeated_keys, version, has_changed, is_stopped) = Default::default();
-        let has_forbidden_row = AtomicBool::new(false);
+        let (is_timed_out, has_forbidden_row) = Default::default();
         Self {
             options,
             assets,
@@ -48,6 +49,7 @@ impl<R: Record> InputFile<R> {
             version,
             has_changed,
             is_stopped,
+            is_timed_out,
             has_forbidden_row,
             unterminated_row: OnceLock::new(),
         }
@@ -100,6 +102,16 @@ impl<R: Record> InputFile<R> {
     /// Stages that start after this call are skipped.
     pub fn stop_applying(&self) {
         self.is_stopped.store(true, Ordering::SeqCst);
+    }
+
+    /// Like [`Self::stop_applying`], for a cluster that did not answer between two stages.
+    pub fn record_timeout(&self) {
+        self.is_timed_out.store(true, Ordering::SeqCst);
+        self.stop_applying();
+    }
+
+    pub fn is_timed_out(&self) -> bool {
+        self.is_timed_out.load(Ordering::SeqCst)
     }
 
     /// Returns whether the next stage must be skipped.
@@ -175,6 +187,7 @@ impl<R: Record> InputFile<R> {
             names: R::COLUMNS,
             required_names: R::REQUIRED_COLUMNS,
             required_integer_name: Some(R::REQUIRED_INTEGER_COLUMN),
+            kinds_without_integer: R::KINDS_WITHOUT_INTEGER,
             ignored_names: self.options.ignored_columns.clone(),
             asset_codes: codes.filter(|code| code.parse::<i128>().is_err()).collect(),
         };
@@ -183,6 +196,7 @@ impl<R: Record> InputFile<R> {
 
     /// Rejects a repeated key, and an operation that the scope does not allow.
     fn validate_entry(&self, mut entry: Entry<R>) -> Entry<R> {
+        entry.record.iter_mut().for_each(|record| record.map_to_namespace(&self.scope.namespace));
         if let Ok(Err(denial)) = entry.record.as_ref().map(|it| it.check_permission(&self.scope)) {
             self.has_forbidden_row.store(true, Ordering::Relaxed);
             let message = denial.to_string();

@@ -3,12 +3,14 @@
 //! By default one invalid row stops the import before anything is applied. Payments are final, and
 //! a defect in one row, such as the amount `12.50`, often means that others, such as `12`, parse but
 //! are wrong. A predicted refusal stops it too, because a refusal is final for its ID. A truncated
-//! file is a valid shorter one, so a file with amounts needs a total from outside the file.
+//! file is a valid shorter one, so a file that moves money needs a total from outside the file.
 
 mod accounts;
 mod check;
+mod edited_rows;
 mod entry;
 mod input_file;
+mod moved_amounts;
 mod payments;
 mod plan;
 mod planner;
@@ -25,10 +27,11 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use mergeledger_client::{Asset, Client, SubmitResult};
 use mergeledger_schema::FieldError;
-use mergeledger_types::{AccountId, Body, Denial, PaymentId, Scope, StoredOperation};
+use mergeledger_types::{AccountId, Denial, Namespace, PaymentId, Scope, StoredOperation};
 
 use self::entry::Entry;
 use self::input_file::InputFile;
+use self::payments::PaymentRecord;
 use self::planner::{Planner, Prediction};
 use self::results::{ResultsFile, RowResult};
 use self::stage::Stage;
@@ -36,6 +39,7 @@ use crate::rows::InputRow;
 use crate::{BulkError, join_task};
 
 pub use report::{AssetTotal, ImportReport, RowError, Totals};
+pub use results::derive_results_path;
 pub use truncation::UnterminatedRow;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +93,8 @@ trait Record: Sized + Send + Sync + 'static {
     const COLUMNS: &[&str];
     const REQUIRED_COLUMNS: &[&str];
     const REQUIRED_INTEGER_COLUMN: &str;
+    /// The values of `kind` with which [`Self::REQUIRED_INTEGER_COLUMN`] may be empty.
+    const KINDS_WITHOUT_INTEGER: &[&str] = &[];
     /// The column of [`Self::sum_amounts`].
     const TOTAL_COLUMN: &str;
     /// Records that are applied together.
@@ -102,18 +108,23 @@ trait Record: Sized + Send + Sync + 'static {
     fn can_have_several_rows(&self) -> bool;
     fn add_to_totals(&self, totals: &mut Totals);
     fn sum_amounts(&self) -> i128;
+    /// Returns whether it changes a balance or the held funds, even if [`Self::sum_amounts`] is 0.
+    fn moves_money(&self) -> bool;
+    /// Derives the IDs that the submission would derive, where a lookup does not.
+    fn map_to_namespace(&mut self, _: &Namespace) {}
     fn iter_accounts(&self) -> impl Iterator<Item = AccountId>;
     fn get_operation_id(&self) -> PaymentId;
     /// Returns `None` unless the operation's ID derives from the text of the column `id`.
-    fn get_payment_body(&self) -> Option<&Body>;
-    /// Returns the payment that the record settles.
-    fn get_parent(&self) -> Option<PaymentId> {
+    fn as_payment(&self) -> Option<&PaymentRecord> {
         None
     }
     fn check_permission(&self, scope: &Scope) -> Result<(), Denial>;
     /// `stored` is what the ledger holds under the operation's ID.
-    fn predict_outcome(&self, stored: Option<StoredOperation>, planner: &mut Planner)
-    -> Prediction;
+    fn predict_outcome(
+        &self,
+        stored: Option<&StoredOperation>,
+        planner: &mut Planner,
+    ) -> Prediction;
     /// Takes records with their stages. Returns one result per record: `None` if it was not submitted.
     fn apply_window(
         client: &Client,
@@ -134,7 +145,7 @@ pub async fn import_file(
             import_records::<accounts::AccountRecord>(client, options, prompt, on_progress).await
         }
         FileKind::Payments => {
-            import_records::<payments::PaymentRecord>(client, options, prompt, on_progress).await
+            import_records::<PaymentRecord>(client, options, prompt, on_progress).await
         }
     }
 }
@@ -180,6 +191,8 @@ async fn import_records<R: Record>(
         let results = process_windows(is_applied.then_some(client), &input, on_progress).await?;
         if !options.is_dry_run {
             report = ImportReport {
+                is_submitted: is_applied,
+                is_timed_out: input.is_timed_out(),
                 is_stopped_by_refusals: !is_applied && has_valid_rows(&input, &report),
                 predicted_refusals: report.predicted_refusals,
                 ..results
@@ -238,7 +251,7 @@ async fn process_windows<R: Record>(
     let mut report = ImportReport::default();
     while let Some((window_report, results)) = windows.next().await {
         results_file.write_rows(&results).await?;
-        if window_report.unknown > 0 || window_report.is_forbidden {
+        if window_report.unknown > 0 || window_report.skipped > 0 || window_report.is_forbidden {
             // Each further window would wait for the timeout, or depend on rows without an outcome.
             input.stop_applying();
         }
@@ -254,7 +267,7 @@ async fn process_windows<R: Record>(
 async fn process_window<R: Record>(
     client: Option<Client>,
     input: Arc<InputFile<R>>,
-    entries: Vec<Entry<R>>,
+    mut entries: Vec<Entry<R>>,
 ) -> (ImportReport, Vec<u8>) {
     let options = &input.options;
     let mut results = Vec::new().into_iter();
@@ -264,6 +277,7 @@ async fn process_window<R: Record>(
             .filter_map(|entry| Some((entry.record.as_ref().ok()?, entry.prediction.stage)));
         let records: Vec<_> = records.collect();
         results = R::apply_window(&client, &input, &records).await.into_iter();
+        moved_amounts::set_committed_amounts(&client, &mut entries, results.as_slice()).await;
     }
     let mut report = ImportReport::default();
     let mut encoder = results::ResultsEncoder::new(options);

@@ -8,8 +8,9 @@ use mergeledger_schema::{
     FieldError, OperationId, find_asset, parse_account_id, parse_amount, quote_text,
 };
 use mergeledger_types::{
-    AccountId, AssetId, Body, BodyView, Denial, Hold, Leg, LegPortion, Operation, PaymentId, Scope,
-    Settlement, SettlementAction, StoredOperation, SupplyChange, Sweep,
+    AccountId, AssetId, Body, BodyView, Denial, Hold, Leg, LegPortion, Namespace, Operation,
+    PaymentId, Refusal, RefusalReason, Scope, Settlement, SettlementAction, StoredOperation,
+    SupplyChange, Sweep,
 };
 use smallvec::smallvec;
 
@@ -118,6 +119,58 @@ fn get_stated_amount(settlement: &Settlement) -> u64 {
 /// An operation of one of the [`KINDS`], and the asset of its first row.
 pub(super) struct PaymentRecord(Operation, AssetId);
 
+impl PaymentRecord {
+    pub fn get_settlement(&self) -> Option<&Settlement> {
+        BodyView::from(&self.0.body).get_settlement()
+    }
+
+    pub fn get_asset(&self) -> AssetId {
+        self.1
+    }
+
+    /// Returns whether the ledger determines the amount: a sweep, or a capture or refund of the remainder.
+    pub fn has_implicit_amount(&self) -> bool {
+        match &self.0.body {
+            Body::Settlement(settlement) => {
+                settlement.action != SettlementAction::Void && get_stated_amount(settlement) == 0
+            }
+            body => matches!(body, Body::Sweep(_)),
+        }
+    }
+
+    /// Returns the ledger-wide ID that the operation would have if the row's `id` were `key`.
+    pub fn derive_id_with_key(&self, key: PaymentId, namespace: &Namespace) -> PaymentId {
+        let key = namespace.derive_ledger_id(key);
+        self.get_settlement().map_or(key, |it| it.parent.derive_settlement_id(key))
+    }
+
+    /// Returns whether `body` is this row's request, except for the key of a settlement.
+    pub fn has_same_content(&self, body: &Body) -> bool {
+        match (self.get_settlement(), body) {
+            (Some(own), Body::Settlement(other)) => {
+                let body = Body::Settlement(Settlement { key: own.key, ..*other.clone() }.into());
+                BodyView::from(&body).is_same_request((&self.0.body).into())
+            }
+            _ => self.0.body == *body,
+        }
+    }
+
+    /// A settlement's request has no asset, so only its legs show that the row's `asset` is wrong.
+    fn predict_stored_outcome(&self, stored: &StoredOperation) -> Prediction {
+        let is_repeat = stored.to_view().body.is_same_request((&self.0.body).into());
+        let mut prediction = Prediction::from_stored(stored.outcome, is_repeat);
+        if self.get_settlement().is_some() {
+            let legs = stored.actual_legs.as_deref().unwrap_or_default();
+            if is_repeat && !legs.is_empty() && legs.iter().all(|leg| leg.asset != self.1) {
+                let refusal = Refusal { reason: RefusalReason::AssetMismatch, account: None };
+                prediction = Prediction { refusal: Some(refusal), ..Prediction::default() };
+            }
+            prediction.settlement_block = Some(stored.outcome.get_block());
+        }
+        prediction
+    }
+}
+
 impl Record for PaymentRecord {
     type Key = PaymentId;
     const COLUMNS: &[&str] = &[
@@ -140,6 +193,7 @@ impl Record for PaymentRecord {
     ];
     const REQUIRED_COLUMNS: &[&str] = &["id", "amount", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "amount";
+    const KINDS_WITHOUT_INTEGER: &[&str] = &["sweep", "capture", "void", "refund"];
     const TOTAL_COLUMN: &str = "amount";
     const WINDOW_SIZE: usize = 1 << 18;
     /// A window may spend what any earlier one credits.
@@ -266,6 +320,18 @@ impl Record for PaymentRecord {
         }
     }
 
+    fn moves_money(&self) -> bool {
+        true
+    }
+
+    fn map_to_namespace(&mut self, namespace: &Namespace) {
+        if let Body::Settlement(settlement) = &mut self.0.body {
+            settlement.parent = namespace.derive_ledger_id(settlement.parent);
+            settlement.key = namespace.derive_ledger_id(settlement.key);
+            self.0.id = settlement.derive_id();
+        }
+    }
+
     fn iter_accounts(&self) -> impl Iterator<Item = AccountId> {
         planner::iter_accounts(&self.0.body)
     }
@@ -274,12 +340,8 @@ impl Record for PaymentRecord {
         self.0.id
     }
 
-    fn get_payment_body(&self) -> Option<&Body> {
-        self.get_parent().is_none().then_some(&self.0.body)
-    }
-
-    fn get_parent(&self) -> Option<PaymentId> {
-        BodyView::from(&self.0.body).get_settlement().map(|settlement| settlement.parent)
+    fn as_payment(&self) -> Option<&Self> {
+        Some(self)
     }
 
     fn check_permission(&self, scope: &Scope) -> Result<(), Denial> {
@@ -288,14 +350,11 @@ impl Record for PaymentRecord {
 
     fn predict_outcome(
         &self,
-        stored: Option<StoredOperation>,
+        stored: Option<&StoredOperation>,
         planner: &mut Planner,
     ) -> Prediction {
         match (stored, &self.0.body) {
-            (Some(stored), body) => {
-                let is_repeat = stored.to_view().body.is_same_request(body.into());
-                Prediction::from_stored(stored.outcome, is_repeat)
-            }
+            (Some(stored), _) => self.predict_stored_outcome(stored),
             (None, Body::Settlement(settlement)) => {
                 let mut prediction = planner.plan_settlement(settlement, self.1);
                 // A plan can only store the accounts that a row names.
@@ -320,7 +379,7 @@ impl Record for PaymentRecord {
         let mut results = vec![None; records.len()];
         for stage in stages.into_values() {
             if input.plan.has_capped_account && client.wait_for_next_cap_window().await.is_err() {
-                input.stop_applying();
+                input.record_timeout();
             }
             if input.is_stopped() || !stage.submit_stage(client, &mut results).await {
                 break;

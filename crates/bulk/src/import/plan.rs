@@ -1,6 +1,6 @@
-//! The check's predictions for a whole file, in 4 bytes of a temporary file per entry.
+//! The check's predictions for a whole file, in 4 bytes of a temporary file per entry, or 12 per stored settlement.
 
-use mergeledger_types::{Refusal, RefusalReason};
+use mergeledger_types::{BlockNumber, Refusal, RefusalReason};
 
 use super::planner::Prediction;
 use super::spill_map::SpillMap;
@@ -53,6 +53,8 @@ struct Verdict {
     /// The index of the refusal's account among the record's accounts.
     account_index: Option<usize>,
     is_stored: bool,
+    /// The two halves of the block follow the entry's code.
+    has_settlement_block: bool,
 }
 
 impl Plan {
@@ -63,16 +65,20 @@ impl Plan {
     ) -> Result<(), BulkError> {
         // An entry's stage is at most its index in the window.
         const { assert!(R::WINDOW_SIZE <= 1 << (u32::BITS - VERDICT_BIT_COUNT)) };
-        let Prediction { stage, refusal, is_stored } = prediction;
+        let Prediction { stage, refusal, is_stored, settlement_block } = prediction;
         let account_index = refusal.and_then(|refusal| {
             entry.record.as_ref().ok()?.iter_accounts().position(|id| Some(id) == refusal.account)
         });
-        let verdict = Verdict { reason: refusal.map(|it| it.reason), account_index, is_stored };
+        let (reason, has_settlement_block) =
+            (refusal.map(|it| it.reason), settlement_block.is_some());
+        let verdict = Verdict { reason, account_index, is_stored, has_settlement_block };
         let index = self.verdicts.iter().position(|&it| it == verdict).unwrap_or_else(|| {
             self.verdicts.push(verdict);
             self.verdicts.len() - 1
         });
-        self.push_code(stage << VERDICT_BIT_COUNT | index as u32)
+        self.push_code(stage << VERDICT_BIT_COUNT | index as u32)?;
+        let halves = settlement_block.map(|block| [(block.0 >> 32) as u32, block.0 as u32]);
+        halves.into_iter().flatten().try_for_each(|half| self.push_code(half))
     }
 
     fn push_code(&mut self, code: u32) -> Result<(), BulkError> {
@@ -97,12 +103,17 @@ impl PlanReader<'_> {
         entry: &Entry<R>,
     ) -> Result<Prediction, BulkError> {
         let Some(code) = self.read_code()? else { return Ok(Prediction::default()) };
-        let Verdict { reason, account_index, is_stored } =
+        let Verdict { reason, account_index, is_stored, has_settlement_block } =
             self.plan.verdicts[(code % (1 << VERDICT_BIT_COUNT)) as usize];
         let account =
             account_index.and_then(|index| entry.record.as_ref().ok()?.iter_accounts().nth(index));
         let refusal = reason.map(|reason| Refusal { reason, account });
-        Ok(Prediction { stage: code >> VERDICT_BIT_COUNT, refusal, is_stored })
+        let mut read_half = || self.read_code().map(|half| u64::from(half.unwrap_or(0)));
+        let settlement_block = match has_settlement_block {
+            true => Some(BlockNumber(read_half()? << 32 | read_half()?)),
+            false => None,
+        };
+        Ok(Prediction { stage: code >> VERDICT_BIT_COUNT, refusal, is_stored, settlement_block })
     }
 
     fn read_code(&mut self) -> Result<Option<u32>, BulkError> {

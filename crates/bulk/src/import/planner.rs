@@ -41,6 +41,8 @@ pub(super) struct Prediction {
     pub refusal: Option<Refusal>,
     /// The ID already has an outcome.
     pub is_stored: bool,
+    /// The block of a settlement's stored outcome.
+    pub settlement_block: Option<BlockNumber>,
 }
 
 impl Prediction {
@@ -50,7 +52,7 @@ impl Prediction {
             refusal if has_same_content => refusal,
             _ => Some(Refusal { reason: RefusalReason::IdConflict, account: None }),
         };
-        Self { stage: 0, refusal, is_stored: true }
+        Self { refusal, is_stored: true, ..Self::default() }
     }
 }
 
@@ -65,6 +67,8 @@ pub(super) struct Planner {
     /// The states of the payments that earlier windows settle, as JSON.
     parent_projections: SpillMap<Vec<u8>>,
     parents: HashMap<PaymentId, ParentPlan>,
+    /// What the last sweep or settlement moves if it commits.
+    pub planned_legs: Vec<Leg>,
 }
 
 /// An account's balance at `block`, plus the planned windows' rows that were undecided then.
@@ -143,8 +147,16 @@ impl Planner {
         let projections = SpillMap::new(MAX_PROJECTION_COUNT);
         let period_projections = SpillMap::new(MAX_PROJECTION_COUNT / 2);
         let parent_projections = SpillMap::new(MAX_PROJECTION_COUNT / 16);
-        let (accounts, parents) = Default::default();
-        Self { is_netted, projections, period_projections, accounts, parent_projections, parents }
+        let (accounts, parents, planned_legs) = Default::default();
+        Self {
+            is_netted,
+            projections,
+            period_projections,
+            accounts,
+            parent_projections,
+            parents,
+            planned_legs,
+        }
     }
 
     /// Starts again at stage 0, because a window is submitted after all earlier ones.
@@ -276,6 +288,7 @@ impl Planner {
         let funds = (balance.saturating_sub(sweep.keep).min(get_allowance(&source.sides[DEBIT])))
             .min(sweep.max_amount.unwrap_or(MAX_AMOUNT));
         let amount = funds.min(get_allowance(&destination.sides[CREDIT]));
+        self.planned_legs = vec![sweep.to_leg(amount)];
         let accounts = &[sweep.from, sweep.to][..if amount < funds { 2 } else { 1 }];
         let get_end = |plan: &SidePlan| plan.first_stage.max(plan.commit_end).max(plan.hold_end);
         let sides = accounts.iter().flat_map(|account| &self.accounts[account].sides);
@@ -317,7 +330,7 @@ impl Planner {
         }
         if let Some(refusal) = deltas.iter().find_map(|delta| self.check_limits(delta)) {
             let stage = self.schedule_refusal(deltas, min_stages.refusal);
-            return Prediction { stage, refusal: Some(refusal), is_stored: false };
+            return Prediction { stage, refusal: Some(refusal), ..Prediction::default() };
         }
         let stage = deltas
             .iter()

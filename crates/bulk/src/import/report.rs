@@ -8,7 +8,7 @@ use mergeledger_schema::{Decimal, FieldError};
 use mergeledger_types::{AssetId, Refusal};
 use serde::Serialize;
 
-use super::{Entry, ImportOptions, Record, RowResult};
+use super::{Entry, ImportOptions, PaymentRecord, Record, RowResult};
 
 const MAX_LISTED_ERROR_COUNT: usize = 100;
 
@@ -25,10 +25,14 @@ pub struct ImportReport {
     pub committed: u64,
     pub refused: u64,
     pub unknown: u64,
-    /// Not submitted, because other rows are invalid, unknown or forbidden, or would be refused.
+    /// Not submitted, because of a timeout, or because other rows are invalid, unknown or forbidden,
+    /// or would be refused.
     pub skipped: u64,
     /// The committed or valid rows that an earlier run had applied.
     pub replayed: u64,
+    /// The valid or committed sweeps, and captures and refunds of a remainder. `totals` includes what
+    /// they move, and `file_total` does not.
+    pub rows_without_amount: u64,
     pub refusal_reasons: BTreeMap<&'static str, u64>,
     /// Of the committed rows, or of the valid rows in a dry run.
     pub totals: Totals,
@@ -45,7 +49,13 @@ pub struct ImportReport {
     /// Nothing was applied, only because of `predicted_refusals`.
     #[serde(skip)]
     pub is_stopped_by_refusals: bool,
-    /// Some amount or opening balance is not 0, although their sum may be.
+    /// The check has passed, so any row may have been applied.
+    #[serde(skip)]
+    pub is_submitted: bool,
+    /// The cluster did not answer between two stages, so the later rows are skipped.
+    #[serde(skip)]
+    pub is_timed_out: bool,
+    /// Some row changes a balance or held funds, although `file_total` may be 0.
     #[serde(skip)]
     pub(super) moves_money: bool,
     /// Some row that is not invalid had no outcome during the check.
@@ -110,13 +120,20 @@ impl ImportReport {
         let row_count = entry.lines.len() as u64;
         self.rows += row_count;
         self.records += 1;
-        if let Ok(amount) = entry.record.as_ref().map(R::sum_amounts) {
-            self.file_total.0 += amount;
-            self.moves_money |= amount != 0;
+        if let Ok(record) = &entry.record {
+            self.file_total.0 += record.sum_amounts();
+            self.moves_money |= record.moves_money();
             self.has_new_id |= !entry.prediction.is_stored;
         }
-        let mut add_to_totals =
-            || entry.record.iter().for_each(|record| record.add_to_totals(&mut self.totals));
+        let mut add_to_totals = || {
+            entry.record.iter().for_each(|record| record.add_to_totals(&mut self.totals));
+            if entry.get_payment().is_some_and(PaymentRecord::has_implicit_amount) {
+                self.rows_without_amount += 1;
+            }
+            for &(asset, amount) in &entry.moved_amounts {
+                self.totals.get_total(asset.0).transferred.0 += u128::from(amount);
+            }
+        };
         let counter = match result {
             RowResult::Valid => {
                 add_to_totals();
@@ -173,6 +190,7 @@ impl ImportReport {
         self.unknown += later.unknown;
         self.skipped += later.skipped;
         self.replayed += later.replayed;
+        self.rows_without_amount += later.rows_without_amount;
         self.is_forbidden |= later.is_forbidden;
         self.file_total.0 += later.file_total.0;
         self.moves_money |= later.moves_money;

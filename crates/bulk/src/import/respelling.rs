@@ -1,8 +1,8 @@
 //! Finds payments that were paid under an ID with other leading zeros, or in another case.
 //!
 //! Such IDs are different IDs, and making them equal would change stored IDs. So the check looks the
-//! other spellings up. A number has too many for a large file, but a spreadsheet changes a whole
-//! column, so a sample shows which widths to look up for all rows.
+//! other spellings up. Every number is looked up in the widths of real reference formats. The wider
+//! ones are too many for a large file, so a sample shows which of them to look up for all rows.
 
 use std::collections::BTreeSet;
 
@@ -18,9 +18,8 @@ const MAX_CALL_LOOKUP_COUNT: usize = 1 << 16;
 /// The numeric IDs that are looked up in every width. Only the last window of a file is partial.
 const PARTIAL_WINDOW_SAMPLE_COUNT: usize = 8192;
 const FULL_WINDOW_SAMPLE_COUNT: usize = 256;
-/// The first numeric IDs of each window are also looked up through [`MAX_LEADING_ID_WIDTH`].
-const LEADING_ID_COUNT: usize = 4096;
-const MAX_LEADING_ID_WIDTH: usize = 20;
+/// Every numeric ID is looked up through this width.
+const MAX_UNSAMPLED_WIDTH: usize = 32;
 /// Bounds the memory. With more, the check fails even if the file has each paid spelling too.
 pub(super) const MAX_RESPELLING_COUNT: usize = 1 << 20;
 
@@ -65,7 +64,8 @@ pub(super) async fn find_respellings<R: Record>(
         return Ok(Vec::new());
     }
     let records = entries.iter().filter_map(|entry| entry.record.as_ref().ok());
-    let window_ids = records.map(R::get_operation_id).collect();
+    let namespace = &client.get_scope().namespace;
+    let window_ids = records.map(|it| namespace.derive_ledger_id(it.get_operation_id())).collect();
     let (respellings, stored_widths) = Default::default();
     let mut search = SpellingSearch { client, window_ids, respellings, stored_widths };
     let (numeric_entries, text_entries): (Vec<_>, Vec<_>) = (new_entries.iter().copied())
@@ -76,12 +76,9 @@ pub(super) async fn find_respellings<R: Record>(
     let stride = numeric_entries.len().div_ceil(sample_count).max(1);
     let sample = numeric_entries.iter().step_by(stride).chain(numeric_entries.last());
     let sample = Vec::from_iter(sample.copied());
-    search.look_up_spellings(&sample, |id| pad_number(id, 1..=MAX_ID_BYTES)).await?;
-    let leading_entries = &numeric_entries[..numeric_entries.len().min(LEADING_ID_COUNT)];
-    search
-        .look_up_spellings(leading_entries, |id| pad_number(id, 1..=MAX_LEADING_ID_WIDTH))
-        .await?;
-    let widths = search.stored_widths.clone();
+    let sampled_widths = MAX_UNSAMPLED_WIDTH + 1..=MAX_ID_BYTES;
+    search.look_up_spellings(&sample, |id| pad_number(id, sampled_widths.clone())).await?;
+    let widths = Vec::from_iter((1..=MAX_UNSAMPLED_WIDTH).chain(search.stored_widths.clone()));
     search.look_up_spellings(&numeric_entries, |id| pad_number(id, widths.iter().copied())).await?;
     search.look_up_spellings(&text_entries, list_case_variants).await?;
 
@@ -93,6 +90,7 @@ pub(super) async fn find_respellings<R: Record>(
 
 struct SpellingSearch<'a> {
     client: &'a Client,
+    /// Ledger-wide.
     window_ids: HashSet<PaymentId>,
     respellings: Vec<Respelling>,
     /// The lengths of the spellings that the ledger has, with any content.
@@ -111,10 +109,12 @@ impl SpellingSearch<'_> {
             while ids.len() < MAX_CALL_LOOKUP_COUNT
                 && let Some(entry) = entries.next()
             {
+                let Some(payment) = entry.get_payment() else { continue };
                 for text in list_spellings(&entry.id) {
-                    let id = OperationId::derive_payment_id(&text).expect("the length is valid");
+                    let key = OperationId::derive_payment_id(&text).expect("the length is valid");
+                    let id = payment.derive_id_with_key(key, &self.client.get_scope().namespace);
                     if !self.window_ids.contains(&id) {
-                        candidates.push((entry, text));
+                        candidates.push((entry, payment, text));
                         ids.push(id);
                     }
                 }
@@ -123,11 +123,10 @@ impl SpellingSearch<'_> {
                 return Ok(());
             }
             let operations = self.client.find_payments(&ids, Consistency::Session).await?;
-            for ((entry, paid_id), stored) in candidates.into_iter().zip(operations) {
+            for ((entry, payment, paid_id), stored) in candidates.into_iter().zip(operations) {
                 let Some(StoredOperation { operation, outcome, .. }) = stored else { continue };
                 self.stored_widths.insert(paid_id.len());
-                let body = entry.record.as_ref().ok().and_then(R::get_payment_body);
-                if outcome.get_refusal().is_none() && body == Some(&operation.body) {
+                if outcome.get_refusal().is_none() && payment.has_same_content(&operation.body) {
                     let (line, id) = (entry.lines[0], entry.id.clone());
                     self.respellings.push(Respelling { line, id, paid_id });
                 }

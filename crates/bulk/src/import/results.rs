@@ -39,6 +39,11 @@ struct ResultRow<'a> {
     message: Option<String>,
 }
 
+/// Returns the default path of the results file.
+pub fn derive_results_path(input_path: &Path) -> PathBuf {
+    input_path.with_added_extension("results.csv")
+}
+
 fn get_format(path: &Path) -> Format {
     let is_json = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("jsonl"));
     if is_json { Format::JsonLines } else { Format::Csv }
@@ -75,6 +80,8 @@ impl ResultsEncoder {
                 row = ResultRow { status, block, replayed, reason, account, message, ..row };
             }
         }
+        // The next run needs the block to detect an edit, even if this run has not submitted the row.
+        row.block = row.block.or(entry.prediction.settlement_block.map(|block| block.0));
         for &line in &entry.lines {
             row.line = line;
             encoder.encode_row(&row);

@@ -68,7 +68,7 @@ fn is_complete_value(column_name: &str, text: &str, assets: &[Asset]) -> bool {
     };
     match column_name {
         _ if text.is_empty() => false,
-        "kind" | "release_remainder" | "debits_frozen" | "credits_frozen" => true,
+        "kind" | "held" | "release_remainder" | "debits_frozen" | "credits_frozen" => true,
         "asset" => !(assets.iter())
             .any(|asset| is_extensible_id(asset) || extends_text(asset.code.to_ascii_lowercase())),
         _ => false,

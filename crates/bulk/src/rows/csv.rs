@@ -11,6 +11,8 @@ use crate::BulkError;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_FIELD_COUNT: usize = 1 << 15;
+/// A row without an amount has `id`, `kind`, `asset`, and its accounts or `settled_payment_id`.
+const MIN_VALUE_COUNT_WITHOUT_INTEGER: usize = 4;
 
 /// Returns the delimiter under which a header appears earliest.
 pub(super) fn detect_delimiter(prefix: &[u8]) -> Option<u8> {
@@ -56,17 +58,17 @@ impl CsvDecoder {
         let mut records = RecordReader::new(delimiter);
         let mut preceding_records = Vec::new();
         while records.read_record(input)? && !records.is_header() {
-            if records.get_bytes().iter().any(u8::is_ascii_digit) {
-                let has_row_values = has_row_values(&records, delimiter, &columns);
-                let readings = list_row_readings(&records, delimiter);
-                preceding_records.push((records.record_line, readings, has_row_values));
-            }
+            let has_row_values = has_row_values(&records, delimiter, &columns);
+            let readings = list_row_readings(&records, delimiter);
+            let fields = Vec::from_iter(records.iter_fields().map(String::from));
+            preceding_records.push((records.record_line, fields, readings, has_row_values));
         }
         let targets =
             map_header(&records, &columns).map_err(|message| records.create_error(message))?;
         // Sorting a sheet can move the header below rows, which must not pass for a title.
-        for (line, readings, has_row_values) in preceding_records {
+        for (line, fields, readings, has_row_values) in preceding_records {
             if has_row_values
+                || may_be_row_without_integer(&fields, &targets, &columns)
                 || readings.iter().any(|fields| may_be_data_row(fields, &targets, &columns))
             {
                 let message = "this row is above the header; move or delete it".to_owned();
@@ -94,7 +96,7 @@ impl CsvDecoder {
         let mut records = RecordReader::new(self.delimiter);
         let (mut counts, mut is_confirmed) = (Vec::new(), self.delimiter != b',');
         while records.read_record(&mut sample).unwrap_or(false) {
-            if records.has_integer() {
+            if self.is_data_record(&records) {
                 let count = records.field_count.saturating_sub(self.targets.len());
                 let count = count.min(records.count_trailing_empty_fields());
                 is_confirmed |= count > 0 && !self.may_have_split_number(&records);
@@ -125,8 +127,23 @@ impl CsvDecoder {
         matches!(target, Target::Column(column) if self.columns.is_asset_code(column, text))
     }
 
-    fn is_required(&self, target: &Target) -> bool {
-        matches!(*target, Target::Column(column) if self.columns.required_names.contains(&self.columns.names[column]))
+    /// Every valid row is one, and no header.
+    fn is_data_record(&self, records: &RecordReader) -> bool {
+        records.has_integer() || self.has_kind_without_integer(records)
+    }
+
+    /// Searches all fields, because a split number shifts the later ones.
+    fn has_kind_without_integer(&self, records: &RecordReader) -> bool {
+        records.iter_fields().any(|text| self.columns.is_kind_without_integer(&text))
+    }
+
+    /// Returns whether the current record is invalid if its field in `target` is empty.
+    fn needs_value(&self, target: &Target) -> bool {
+        let Target::Column(column) = *target else { return false };
+        let name = self.columns.names[column];
+        self.columns.required_names.contains(&name)
+            && !(self.columns.required_integer_name == Some(name)
+                && self.has_kind_without_integer(&self.records))
     }
 
     /// Returns whether the record's empty surplus fields, which are fewer or more than in other rows,
@@ -136,7 +153,7 @@ impl CsvDecoder {
         let last_position = self.targets.iter().rposition(is_named).expect("`id` is a column");
         self.records.field_count > last_position + 1
             && self.records.field_count != self.targets.len() + self.trailing_delimiter_count
-            && !self.is_required(&self.targets[last_position])
+            && !self.needs_value(&self.targets[last_position])
             && self.delimiter == b','
             && self.may_have_split_number(&self.records)
     }
@@ -144,9 +161,9 @@ impl CsvDecoder {
     /// Returns the record's field count without the empty fields that trailing delimiters add.
     fn count_fields(&self) -> usize {
         let field_count = self.records.field_count;
-        // A required field is never empty, so an empty surplus field cannot be the shifted last one.
+        // If the last field needs a value, an empty surplus field cannot be that field, shifted.
         let trailing_count = match field_count.checked_sub(self.targets.len()) {
-            Some(count @ 1..) if self.targets.last().is_some_and(|it| self.is_required(it)) => {
+            Some(count @ 1..) if self.targets.last().is_some_and(|it| self.needs_value(it)) => {
                 count
             }
             _ => self.trailing_delimiter_count,
@@ -195,7 +212,7 @@ impl CsvDecoder {
     fn check_repeated_header(&self) -> Result<bool, BulkError> {
         let is_required =
             |field: &str| self.columns.required_names.iter().any(|name| is_same_name(name, field));
-        if self.records.has_integer()
+        if self.is_data_record(&self.records)
             || !self.records.iter_fields().any(|field| is_required(&field))
         {
             return Ok(false);
@@ -264,13 +281,19 @@ impl CsvDecoder {
 /// It may be a row with a defect, or a row of another file, which has another delimiter or is one field.
 fn has_row_values(record: &RecordReader, delimiter: u8, columns: &Columns) -> bool {
     let required_count = columns.required_names.len();
-    let is_code =
-        |text: &str| columns.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text));
+    let is_code = |text: &str| columns.has_asset_code(text);
     let count_typed =
         |values: &[String]| values.iter().filter(|it| is_number(it) || is_code(it)).count();
     let values = record.list_values();
     let typed_count = count_typed(&values);
-    if typed_count >= 2 && (typed_count >= required_count || values.len() > required_count) {
+    let has_kind_and_asset = |values: &[String]| {
+        values.len() >= MIN_VALUE_COUNT_WITHOUT_INTEGER
+            && count_typed(values) >= 1
+            && values.iter().any(|it| columns.is_kind_without_integer(it))
+    };
+    if typed_count >= 2 && (typed_count >= required_count || values.len() > required_count)
+        || has_kind_and_asset(&values)
+    {
         return true;
     }
     // A title's prose or number can contain a delimiter, so these readings need more evidence.
@@ -279,11 +302,12 @@ fn has_row_values(record: &RecordReader, delimiter: u8, columns: &Columns) -> bo
         typed_count >= 2
             && (typed_count >= required_count && 2 * typed_count > values.len()
                 || has_code && values.len() >= required_count)
+            || has_kind_and_asset(values)
     };
     DELIMITERS.into_iter().any(|other| {
         let has_quoted_row = matches!(&values[..], [field] if {
             let values = split_values(field.as_bytes(), other);
-            is_row(&values) && values.iter().any(|it| is_code(it))
+            is_row(&values) && values.iter().any(|it| is_code(it)) || has_kind_and_asset(&values)
         });
         has_quoted_row || other != delimiter && is_row(&split_values(&record.raw_bytes, other))
     })
@@ -356,6 +380,23 @@ fn may_be_data_row(fields: &[String], targets: &[Target], columns: &Columns) -> 
         has_type && columns.required_names.contains(&name)
     };
     fields.iter().zip(targets).filter(has_required_value).count() == columns.required_names.len()
+}
+
+/// Returns whether `fields` are a row without an amount, except for one misspelled or missing value.
+fn may_be_row_without_integer(fields: &[String], targets: &[Target], columns: &Columns) -> bool {
+    let find_text = |name| {
+        let column = columns.names.iter().position(|known| *known == name)?;
+        fields.get(targets.iter().position(|target| *target == Target::Column(column))?)
+    };
+    let Some(kind) = find_text("kind") else { return false };
+    let value_count = fields.iter().filter(|text| !text.trim().is_empty()).count();
+    let is_asset = |text: &String| columns.has_asset_code(text) || is_number(text.trim());
+    if columns.is_kind_without_integer(kind) {
+        return value_count >= MIN_VALUE_COUNT_WITHOUT_INTEGER - 1;
+    }
+    let is_kind_missing = kind.trim().is_empty();
+    value_count + usize::from(is_kind_missing) >= MIN_VALUE_COUNT_WITHOUT_INTEGER
+        && find_text("asset").is_some_and(is_asset)
 }
 
 fn map_header(header: &RecordReader, columns: &Columns) -> Result<Vec<Target>, String> {
@@ -500,7 +541,6 @@ impl RecordReader {
         ends.skip(1).take_while(|&&end| end >= text_length).count()
     }
 
-    /// Every row of data has one.
     fn has_integer(&self) -> bool {
         let mut fields = self.iter_bytes().map(<[u8]>::trim_ascii);
         fields.any(|bytes| !bytes.is_empty() && bytes.iter().all(u8::is_ascii_digit))

@@ -20,7 +20,7 @@ use crate::BulkError;
 /// Bounds one row, and the text before the header.
 const MAX_ROW_BYTES: usize = 64 << 10;
 
-const MAX_COLUMN_COUNT: usize = 17;
+const MAX_COLUMN_COUNT: usize = 18;
 
 /// The columns of one kind of file.
 #[derive(Clone)]
@@ -31,6 +31,9 @@ pub(crate) struct Columns {
     /// The one of `required_names` whose values are integers. `None` if a required column can be
     /// empty, so that any line with an integer may be a row.
     pub required_integer_name: Option<&'static str>,
+    /// The values of the column `kind` with which `required_integer_name` may be empty. Such a row
+    /// may have no digit at all.
+    pub kinds_without_integer: &'static [&'static str],
     pub ignored_names: Vec<String>,
     /// The valid values of the column `asset` that are not numbers.
     pub asset_codes: Vec<String>,
@@ -38,8 +41,15 @@ pub(crate) struct Columns {
 
 impl Columns {
     fn is_asset_code(&self, column: usize, text: &str) -> bool {
-        self.names[column] == "asset"
-            && self.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text.trim()))
+        self.names[column] == "asset" && self.has_asset_code(text)
+    }
+
+    fn has_asset_code(&self, text: &str) -> bool {
+        self.asset_codes.iter().any(|code| code.eq_ignore_ascii_case(text.trim()))
+    }
+
+    fn is_kind_without_integer(&self, text: &str) -> bool {
+        self.kinds_without_integer.iter().any(|kind| kind.eq_ignore_ascii_case(text.trim()))
     }
 
     /// Returns `None` for an ignored column.
@@ -52,7 +62,7 @@ impl Columns {
         if let Some(index) = find_name(name) {
             return Ok(Some(index));
         }
-        const READ_ONLY_ACCOUNT_COLUMNS: [&str; 9] = [
+        const READ_ONLY_ACCOUNT_COLUMNS: [&str; 8] = [
             "block",
             "debited_this_day",
             "credited_this_day",
@@ -60,7 +70,6 @@ impl Columns {
             "credited_this_month",
             "debit_count_this_day",
             "credit_count_this_day",
-            "held",
             "available",
         ];
         // The output of `export balances` is an accounts file.

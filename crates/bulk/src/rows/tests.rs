@@ -14,8 +14,30 @@ fn read_rows_requiring(
     let required_integer_name = Some("net_amount");
     let ignored_names = vec!["memo".to_owned()];
     let (names, asset_codes) = (&["id", "net_amount", "asset"], vec!["XTS".to_owned()]);
-    let columns =
-        Columns { names, required_names, required_integer_name, ignored_names, asset_codes };
+    let columns = Columns {
+        names,
+        required_names,
+        required_integer_name,
+        kinds_without_integer: &[],
+        ignored_names,
+        asset_codes,
+    };
+    format_rows(columns, bytes)
+}
+
+fn read_payment_rows(text: &str) -> Result<Vec<String>, BulkError> {
+    let columns = Columns {
+        names: &["id", "amount", "asset", "kind", "parent", "keep", "max_amount", "code", "memo"],
+        required_names: &["id", "amount", "asset"],
+        required_integer_name: Some("amount"),
+        kinds_without_integer: &["sweep", "capture", "void", "refund"],
+        ignored_names: Vec::new(),
+        asset_codes: vec!["XTS".to_owned()],
+    };
+    format_rows(columns, text)
+}
+
+fn format_rows(columns: Columns, bytes: impl Into<Vec<u8>>) -> Result<Vec<String>, BulkError> {
     let mut reader = RowReader::new(Cursor::new(bytes.into()), columns)?;
     let mut rows = Vec::new();
     while let Some(row) = reader.read_row()? {
@@ -102,6 +124,7 @@ fn year_above_a_header_with_an_integer_id_is_a_title() {
             names: &["id", "asset", "floor"],
             required_names: &["id", "asset"],
             required_integer_name: Some("id"),
+            kinds_without_integer: &[],
             ignored_names: Vec::new(),
             asset_codes: vec!["XTS".to_owned()],
         };
@@ -116,6 +139,56 @@ fn year_above_a_header_with_an_integer_id_is_a_title() {
         ["7,XTS,", "7,XST,", "7,xst,", "7,USDT,", "7,,0", "7;XTS;", "7;XST;0", "20;1;false;false"]
     {
         assert!(!read_header(row, ","), "for {row:?}");
+    }
+}
+
+/// readers-2.
+#[test]
+fn row_without_an_amount_above_the_header_is_no_title() {
+    let read_with_line =
+        |line| read_payment_rows(&format!("{line}\nid,kind,amount,asset,parent\na,void,,XTS,h\n"));
+    for title in ["Refund,,,,", "Type,Refund,,,", "Currency,,,XTS,", "Refund, May, 2027"] {
+        assert_eq!(read_with_line(title).unwrap(), ["3:a/"], "for {title:?}");
+    }
+    for row in [
+        "cancel-1,void,,XTS,hold-1",
+        "cancel,VOID,,xts,hotel",
+        "cancel,void,,1,hotel",
+        "cancel,void,,XST,hotel",
+        "cancel,void,,,hotel",
+        "cancel,viod,,XTS,hotel",
+        "cancel,,,XTS,hotel",
+        "XTS,hotel,capture,clearing",
+        "cancel;void;;XTS;hotel",
+        "\"cancel,void,,1,hotel\"",
+    ] {
+        let message = read_with_line(row).expect_err(row).to_string();
+        assert!(message.starts_with("line 1: this row is above the header"), "{message}");
+    }
+}
+
+/// readers-9.
+#[test]
+fn split_number_before_an_optional_last_amount_is_an_error() {
+    for text in [
+        "id,kind,asset,keep,max_amount,amount\na,sweep,XTS,50,500,,\n",
+        "id,kind,asset,keep,max_amount,amount,,\na,sweep,XTS,50,500,,\n",
+        "id,kind,asset,parent,code,amount\na,refund,XTS,p,1,500,\n",
+        "id,kind,asset,parent,code,amount\na,Capture,XTS,p,1,500,\nb,,XTS,,7,20\n",
+    ] {
+        let rows = read_payment_rows(text).unwrap();
+        assert!(rows[0].contains("remove thousands separators"), "{rows:?} for {text:?}");
+    }
+}
+
+#[test]
+fn rows_without_a_digit_are_read_like_any_other() {
+    for text in [
+        "id,kind,asset,parent,amount\na,void,XTS,h,,\nb,refund,XTS,p,,\n",
+        "id;kind;amount;asset;parent\na;void;;XTS;h;;\nb;refund;;XTS;p;;\n",
+        "id,kind,amount,asset,parent,memo\na,void,,XTS,h,amount\nb,refund,,XTS,asset,ID\n",
+    ] {
+        assert_eq!(read_payment_rows(text).unwrap(), ["2:a/", "3:b/"], "for {text:?}");
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use mergeledger_bulk::import::{
     ConfirmationPrompt, FileKind, ImportOptions, ImportProgress, ImportReport, UnterminatedRow,
-    import_file,
+    derive_results_path, import_file,
 };
 use mergeledger_schema::{Decimal, format_major_units};
 
@@ -27,10 +27,11 @@ pub enum Arguments {
     /// Amounts are in minor units.
     /// To resume, run the same command again: nothing is applied twice.
     Accounts(FileArguments),
-    /// Submit transfers, mints and burns
+    /// Submit transfers, sweeps, mints, burns, holds and settlements
     ///
-    /// Columns: id, from, to, amount, asset, and optionally kind (transfer, mint or burn), code,
-    /// reference. Consecutive rows with one id are the legs of one payment. Amounts are in minor
+    /// Columns: id, amount, asset, and as needed kind, from, to, code, reference, memo, keep,
+    /// max_amount, expires_in_seconds, expires_at, settled_payment_id, leg, release_remainder.
+    /// Consecutive rows with one id are the legs of one payment. Amounts are in minor
     /// units. To resume, run the same command again: nothing is applied twice.
     Payments(FileArguments),
 }
@@ -79,8 +80,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         ..
     } = arguments;
     let import_options = ImportOptions {
-        results_path: results
-            .or_else(|| (!dry_run).then(|| file.with_added_extension("results.csv"))),
+        results_path: results.or_else(|| (!dry_run).then(|| derive_results_path(&file))),
         input_path: file.clone(),
         is_dry_run: dry_run,
         skips_invalid_rows: skip_invalid,
@@ -103,12 +103,14 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         print_diagnostic!("error: {} has invalid rows, first at {error}", file.display());
     }
     Ok(match report {
-        ImportReport { unknown: 1.., .. } => ExitStatus::Unknown,
+        ImportReport { unknown: 1.., .. } | ImportReport { is_timed_out: true, .. } => {
+            ExitStatus::Unknown
+        }
         ImportReport { invalid: 1.., .. } => ExitStatus::Error,
         ImportReport { refused: 1.., .. } | ImportReport { is_stopped_by_refusals: true, .. } => {
             ExitStatus::Refused
         }
-        _ => ExitStatus::Success,
+        _ => ExitStatus::from_success(report.skipped == 0),
     })
 }
 
@@ -140,6 +142,11 @@ fn format_question(report: &ImportReport, unterminated_row: Option<&Unterminated
     if let Some(UnterminatedRow { line, values }) = unterminated_row {
         text += &format!("Line {line} has no line break. Check that these values are complete:\n");
         text.extend(values.iter().map(|(name, value)| format!("  {name}: {value:?}\n")));
+    }
+    if let row_count @ 1.. = report.rows_without_amount {
+        text += &format!(
+            "{row_count} rows have no amount. TRANSFERRED includes what they would move now, and the total does not.\n"
+        );
     }
     let total = report.file_total.0;
     text + &format!("The total is {total} in minor units. Is that the expected total? [y/N] ")
@@ -225,11 +232,14 @@ fn get_advice(report: &ImportReport) -> &'static str {
         ImportReport { is_forbidden: true, .. } => {
             "The profile's role is too low for some rows. Run the command again with another profile."
         }
-        ImportReport { unknown: 1.., .. } => {
+        ImportReport { unknown: 1.., .. } | ImportReport { is_timed_out: true, .. } => {
             "The cluster stopped answering. Run the same command again: nothing is applied twice."
         }
         ImportReport { is_stopped_by_refusals: true, .. } => {
             "Nothing was applied, because rows would be refused. Remove the cause, or pass --allow-refusals."
+        }
+        ImportReport { skipped: 1.., is_submitted: true, .. } => {
+            "The import stopped at a row that a node rejected. Fix it, and run the same command again: nothing is applied twice."
         }
         ImportReport { skipped: 1.., .. } => {
             "Nothing was applied. Fix the invalid rows, or pass --skip-invalid to apply the others."

@@ -154,9 +154,9 @@ pub async fn print_settlements(
     );
     let (list, _) = list.await?.map_err(|reason| anyhow!(describe_settlement_refusal(reason)))?;
     let mut table = Table::new(["LEG", "PAYER", "PAYEE", "AMOUNT", "REMAINDER"]);
-    for (index, leg) in list.legs.iter().enumerate() {
+    for leg in &list.legs {
         let payee = leg.to.map_or("-".to_owned(), |to| to.to_string());
-        table.add_row([&index, &leg.payer, &payee, &leg.amount, &leg.remainder]);
+        table.add_row([&leg.leg, &leg.payer, &payee, &leg.amount, &leg.remainder]);
     }
     let mut sections = vec![table.to_string()];
     sections.extend(list.settlements.iter().map(|settlement| {

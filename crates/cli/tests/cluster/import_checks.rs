@@ -1,9 +1,12 @@
 //! An import equals a serial ledger that applies the file in order, and its check predicts that.
 
 mod confirmation;
+mod settlement_rows;
 
 use std::process::Stdio;
 
+use mergeledger_types::NodeId;
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::{BackgroundProcess, TestCluster, get_stderr, wait_until};
@@ -55,6 +58,43 @@ fn check_import_above_a_cap(cluster: &TestCluster) {
         cluster.run_json("import payments payments.csv --expected-total 100")["committed"],
         10
     );
+}
+
+/// readers-6. Each row needs its own cap window, so the import spends nearly all its time between stages.
+#[test]
+fn timeout_between_stages_exits_with_unknown() {
+    let cluster =
+        TestCluster::start("--nodes 1 --shards 2 --block-interval 1s --min-block-interval 5ms");
+    cluster.import_accounts([(1, 1000), (2, 0)]);
+    cluster.run_json("account update 1 --debit-cap-per-block 1");
+    write_transfers(&cluster, [(1, 2, 1); 1000]);
+    let arguments = "--timeout 5s import payments payments.csv --expected-total 1000";
+    let import = BackgroundProcess::spawn(cluster.create_command(arguments).stdout(Stdio::piped()));
+    wait_until("two rows commit", || cluster.export_balances()[&2] >= 2);
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    cluster.signal_node(NodeId(1), Signal::STOP);
+    let output = import.wait_for_output();
+    cluster.signal_node(NodeId(1), Signal::CONT);
+
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert_eq!(output.status.code(), Some(4), "{text}");
+    assert!(text.contains("skipped") && text.contains("Run the same command again"), "{text}");
+}
+
+/// newcomer-2.
+#[test]
+fn exported_account_with_held_funds_is_invalid() {
+    let (origin, cluster) = (start_cluster(), start_cluster());
+    origin.import_accounts([(7, 100), (8, 0)]);
+    origin.run_json("hold --id hotel --from 7 --to 8 --amount 80 --expires-in-seconds 900");
+    for (name, options) in [("a.csv", ""), ("a.jsonl", "--json")] {
+        cluster.write_file(name, origin.run_command(&format!("export balances {options}")).stdout);
+        let text = cluster.run_text(&format!("import accounts {name} --expected-total 100"), 1);
+        assert!(text.contains("held: is 80, but an import creates no holds"), "{text}");
+    }
+    assert!(cluster.export_balances().is_empty());
+    cluster.run_json("import accounts a.csv --expected-total 100 --ignore-column held");
+    assert_eq!(cluster.export_balances(), [(7, 100), (8, 0)].into());
 }
 
 #[test]
@@ -196,13 +236,15 @@ fn respelled_id_is_found_in_any_row_and_in_another_case() {
     assert_eq!(cluster.export_balances()[&2], 5);
 }
 
-/// Pays each ID and amount with 30 digits, and returns the check of 10,000 unpadded IDs. Its sample
+/// Pays each ID and amount with `width` digits, and returns the check of 10,000 unpadded IDs. Its sample
 /// has the odd ones and the last.
-fn check_large_file_after_padded_payments(payments: &[(u32, u32)]) -> String {
+fn check_large_file_after_padded_payments(width: usize, payments: &[(u32, u32)]) -> String {
     let cluster = start_cluster();
     cluster.import_accounts([(1, 20_000), (2, 0)]);
     for (id, amount) in payments {
-        cluster.run_json(&format!("pay --id {id:030} --from 1 --to 2 --amount {amount} --asset 1"));
+        cluster.run_json(&format!(
+            "pay --id {id:0width$} --from 1 --to 2 --amount {amount} --asset 1"
+        ));
     }
     let rows = String::from_iter((1..=10_000).map(|id| format!("{id},1,2,1,XTS\n")));
     cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
@@ -211,8 +253,34 @@ fn check_large_file_after_padded_payments(payments: &[(u32, u32)]) -> String {
 
 #[test]
 fn width_that_the_sample_finds_is_looked_up_for_all_ids() {
-    let text = check_large_file_after_padded_payments(&[(5000, 1), (10_000, 2)]);
+    let text = check_large_file_after_padded_payments(40, &[(5000, 1), (10_000, 2)]);
     assert!(text.contains("line 5001: the payment \"5000\" was already paid"), "{text}");
+}
+
+#[test]
+fn padded_id_outside_the_sample_is_found() {
+    for width in [6, 32] {
+        let text = check_large_file_after_padded_payments(width, &[(5000, 1)]);
+        assert!(text.contains("line 5001: the payment \"5000\" was already paid"), "{text}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the check missed the paid spelling")]
+fn known_bug_id_with_over_32_digits_outside_the_sample_is_found() {
+    let text = check_large_file_after_padded_payments(33, &[(5000, 1)]);
+    assert!(text.contains("was already paid"), "the check missed the paid spelling");
+}
+
+#[test]
+#[should_panic(expected = "the check missed the paid spelling")]
+fn known_bug_id_that_was_paid_in_mixed_case_is_found() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    cluster.run_json("pay --id McDonald-1 --from 1 --to 2 --amount 5");
+    cluster.write_file("p.csv", "id,from,to,amount,asset\nMCDONALD-1,1,2,5,XTS\n");
+    let text = get_stderr(&cluster.run_command("import payments p.csv --dry-run"));
+    assert!(text.contains("was already paid"), "the check missed the paid spelling");
 }
 
 #[test]

@@ -46,6 +46,20 @@ fn create_submission(operation: Operation, actor: ActorId) -> Request {
     Request::Submit { shard: ShardId(0), batch: replace_batch_actor(&bytes, actor).unwrap().into() }
 }
 
+/// scopes-4.
+#[test]
+fn settlements_command_prints_the_ledger_index_of_each_visible_leg() {
+    let (cluster, _) = start_cluster("--nodes 1", &[1, 2, 3, 10, 20]);
+    create_credentials(&cluster, "shop", "--debit-accounts 10 --read-accounts 10");
+    let id = PaymentId(7);
+    cluster.run_json(&format!(
+        "pay --id {id} --from 1 --to 20 --amount 100 --leg 2:10:9000 --leg 3:10:50"
+    ));
+    let text = cluster.run_text(&format!("--profile shop.toml payment settlements ledger:{id}"), 0);
+    let rows = text.lines().skip(1).map(|line| Vec::from_iter(line.split_whitespace().take(2)));
+    assert_eq!(Vec::from_iter(rows.filter(|row| !row.is_empty())), [["1", "2"], ["2", "3"]]);
+}
+
 /// tenants-3. The reader has one leg of each operation, and all other values have nine digits.
 #[tokio::test]
 async fn reader_of_one_leg_gets_no_account_or_amount_of_another() {

@@ -26,7 +26,7 @@ fn get_time_micros() -> u64 {
 }
 
 fn predict_refusal(stage: u32, reason: RefusalReason, account: Option<AccountId>) -> Prediction {
-    Prediction { stage, refusal: Some(Refusal { reason, account }), is_stored: false }
+    Prediction { stage, refusal: Some(Refusal { reason, account }), ..Prediction::default() }
 }
 
 fn get_projection_key(parent: PaymentId) -> u64 {
@@ -97,6 +97,7 @@ impl Planner {
             Ok(_) => return predict_refusal(0, RefusalReason::AssetMismatch, None),
             Err(reason) => return predict_refusal(parent.end_stage, reason, None),
         };
+        self.planned_legs = legs.to_vec();
         let states_all_amounts = match &settlement.action {
             SettlementAction::Capture { portion, release_remainder, .. } => {
                 portion.amount.is_some() && !release_remainder

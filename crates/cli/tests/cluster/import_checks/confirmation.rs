@@ -113,6 +113,42 @@ fn file_that_moves_money_needs_its_total() {
     assert_eq!(cluster.run_json("import accounts file.csv")["committed"], 2);
 }
 
+/// readers-5.
+#[test]
+fn rows_without_an_amount_need_confirmation_and_count_in_the_totals() {
+    let cluster = start_cluster();
+    cluster.run_json("pay --id order --from 1 --to 2 --amount 300 --leg 1:23:20");
+    for id in ["captured", "voided", "released"] {
+        cluster.run_json(&format!(
+            "hold --id {id} --from 1 --to 2 --amount 4 --expires-in-seconds 900"
+        ));
+    }
+    let rows = [
+        "a,refund,,,,XTS,order\n",
+        "b,capture,,,,XTS,captured\n",
+        "c,void,,,,XTS,voided\n",
+        "d,refund,,,,XTS,released\n",
+        "e,sweep,1,23,,XTS,\n",
+    ];
+    let header = "id,kind,from,to,amount,asset,settled_payment_id\n";
+    for row in rows {
+        cluster.write_file("p.csv", [header, row].concat());
+        let text = cluster.run_text("import payments p.csv", 1);
+        assert!(text.contains("pass --expected-total"), "{text}");
+    }
+    cluster.write_file("p.csv", header.to_owned() + &rows.concat());
+    let import = PromptedImport::start(&cluster, "import payments p.csv");
+    for expected in ["23.20 XTS", "4 rows have no amount", "The total is 0"] {
+        assert!(import.question.contains(expected), "{}", import.question);
+    }
+    assert_eq!(import.send_answer("n\n"), 1);
+    for options in ["--expected-total 0", "--dry-run"] {
+        let report = cluster.run_json(&format!("import payments p.csv {options}"));
+        assert_eq!(report["totals"][0]["transferred"], "2320");
+    }
+    assert_eq!(cluster.export_balances(), [(1, 0), (2, 4), (23, 1996)].into());
+}
+
 #[test]
 fn no_prefix_of_a_file_is_applied_with_the_total_of_the_whole() {
     let cluster = start_cluster();

@@ -1,0 +1,138 @@
+//! Finds rows that were applied, and whose `kind` or `settled_payment_id` was then edited.
+//!
+//! A settlement's ID derives from its parent and its key, so such a row has an unused ID, and the
+//! ledger would apply it again instead of refusing it as `id_conflict`. The ledger has no index by
+//! key either, so only the results file of an earlier run tells which block has the settlement.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+
+use foldhash::HashMap;
+use mergeledger_client::{Client, Consistency};
+use mergeledger_schema::{OperationId, quote_text};
+use mergeledger_types::{BlockNumber, Body, PaymentId, StoredOperation};
+
+use super::{Entry, ImportOptions, Record, derive_results_path};
+use crate::BulkError;
+use crate::rows::{Columns, RowReader};
+
+/// Bounds the memory for the rows of a results file.
+const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+
+const ADVICE: &str = "restore the row if it was edited, or give a new payment another id";
+
+/// Fails if the key of a settlement among `new_entries` is the ID of a payment that it does not settle.
+pub(super) async fn check_plain_ids<R: Record>(
+    client: &Client,
+    new_entries: &[&Entry<R>],
+) -> Result<(), BulkError> {
+    let find_key = |entry: &&Entry<R>| {
+        let settlement = entry.get_payment()?.get_settlement()?;
+        (settlement.key != settlement.parent).then_some(settlement.key)
+    };
+    let (entries, keys): (Vec<&Entry<R>>, Vec<_>) =
+        new_entries.iter().filter_map(|entry| Some((*entry, find_key(entry)?))).unzip();
+    if keys.is_empty() {
+        return Ok(());
+    }
+    // A hold has paid nothing, and its ID may be the key for a refund of its capture.
+    let is_paid = |stored: &StoredOperation| {
+        let body = &stored.operation.body;
+        stored.outcome.get_refusal().is_none()
+            && matches!(
+                body,
+                Body::Transfer { .. } | Body::Sweep(_) | Body::Mint(_) | Body::Burn(_)
+            )
+    };
+    let operations = client.find_payments(&keys, Consistency::Session).await?;
+    let Some(index) = operations.iter().position(|it| it.as_ref().is_some_and(is_paid)) else {
+        return Ok(());
+    };
+    let id = quote_text(&entries[index].id);
+    let message = format!("the id {id} was already paid with another kind; {ADVICE}");
+    Err(BulkError::Malformed { line: entries[index].lines[0], message })
+}
+
+/// Fails if a results file lists one of `new_keys` with a block in which a settlement has committed
+/// under that key. The rows of `new_keys` had no outcome at `last_block`.
+///
+/// Only the ledger's block is evidence, because the results file may be that of another ledger.
+pub(super) async fn check_previous_results<R: Record>(
+    client: &Client,
+    options: &ImportOptions,
+    new_keys: &mut [R::Key],
+    last_block: BlockNumber,
+) -> Result<(), BulkError> {
+    let default_path = derive_results_path(&options.input_path);
+    let other_path = options.results_path.as_ref().filter(|path| **path != default_path);
+    for mut reader in
+        other_path.into_iter().chain([&default_path]).filter_map(|it| open_results(it))
+    {
+        new_keys.sort_unstable();
+        let is_new =
+            |id: &str| R::parse_key(id).is_ok_and(|it| new_keys.binary_search(&it).is_ok());
+        let (mut candidates, mut candidate_count) = (Candidates::new(), 0);
+        // A killed run can leave an incomplete last row.
+        while let Ok(Some(row)) = reader.read_row() {
+            // The quote escapes a formula, and starts no valid ID.
+            let id = row.get_text(0).unwrap_or_default().trim_start_matches('\'');
+            if let (Ok(Some(line)), Ok(Some(block))) = (row.parse_integer(1), row.parse_integer(2))
+                && (1..=last_block.0).contains(&block)
+                && is_new(id)
+                && let Ok(key) = OperationId::derive_payment_id(id)
+            {
+                let key = client.get_scope().namespace.derive_ledger_id(key);
+                candidates
+                    .entry(BlockNumber(block))
+                    .or_default()
+                    .insert(key, (line, id.to_owned()));
+                candidate_count += 1;
+                if candidate_count % MAX_CANDIDATE_COUNT == 0 {
+                    check_blocks(client, std::mem::take(&mut candidates)).await?;
+                }
+            }
+        }
+        check_blocks(client, candidates).await?;
+    }
+    Ok(())
+}
+
+/// By block and ledger-wide key: the row's line in the earlier run, and its `id`.
+type Candidates = BTreeMap<BlockNumber, HashMap<PaymentId, (u64, String)>>;
+
+/// Returns `None` unless `path` is a regular file with results.
+fn open_results(path: &Path) -> Option<RowReader> {
+    let columns = Columns {
+        names: &["id", "line", "block", "status", "replayed", "reason", "account", "message"],
+        required_names: &["id", "line"],
+        required_integer_name: Some("line"),
+        kinds_without_integer: &[],
+        ignored_names: Vec::new(),
+        asset_codes: Vec::new(),
+    };
+    RowReader::new(path.is_file().then(|| File::open(path).ok())??, columns).ok()
+}
+
+async fn check_blocks(client: &Client, candidates: Candidates) -> Result<(), BulkError> {
+    for (block, rows) in candidates {
+        let mut feed = client.export_payments(block, Some(block));
+        while let Some(blocks) = feed.next_blocks().await? {
+            for record in blocks.iter().flat_map(|decided| decided.iter_records()) {
+                if let Some(settlement) = record.body.get_settlement()
+                    && let Some((line, id)) = rows.get(&settlement.key)
+                    && record.refusal.is_none()
+                {
+                    let (id, kind) = (quote_text(id), settlement.action.as_str());
+                    let message = format!(
+                        "an earlier run has applied the id {id} from this line as a {kind} of {}, \
+                         but its row now has another kind or settled_payment_id; {ADVICE}",
+                        settlement.parent
+                    );
+                    return Err(BulkError::Malformed { line: *line, message });
+                }
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! A settlement's row is not applied again after its `id` was respelled, or another column was edited.
+
+use super::start_cluster;
+use crate::harness::TestCluster;
+
+/// Account 1 has paid `order-1` and `order-2` to account 2, and holds `hold-1` and `hold-2` for it.
+fn commit_parents(cluster: &TestCluster, options: &str) {
+    for number in [1, 2] {
+        let leg = "--from 1 --to 2 --amount 1000";
+        cluster.run_json(&format!("{options} pay --id order-{number} {leg}"));
+        cluster
+            .run_json(&format!("{options} hold --id hold-{number} {leg} --expires-in-seconds 900"));
+    }
+}
+
+fn start_with_parents() -> TestCluster {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 10_000), (2, 0)]);
+    commit_parents(&cluster, "");
+    cluster
+}
+
+/// The amounts of `rows` must add up to 40.
+#[track_caller]
+fn import_rows(cluster: &TestCluster, rows: &str, options: &str, exit_code: i32) -> String {
+    cluster
+        .write_file("p.csv", format!("id,kind,from,to,amount,asset,settled_payment_id\n{rows}\n"));
+    cluster.run_text(&format!("import payments p.csv --expected-total 40 {options}"), exit_code)
+}
+
+/// readers-1.
+#[test]
+fn respelled_key_is_not_applied_again() {
+    let cluster = start_with_parents();
+    cluster.run_json("certificate issue --name shop --role pay --namespace shop");
+    commit_parents(&cluster, "--profile shop.toml");
+    for options in ["", "--profile shop.toml"] {
+        for (key, respelled_key, fields) in [
+            ("000417", "417", "refund,,,40,XTS,order-1"),
+            ("CLEARING-A", "clearing-a", "capture,,,40,XTS,hold-1"),
+        ] {
+            import_rows(&cluster, &format!("{key},{fields}"), options, 0);
+            let text = import_rows(&cluster, &format!("{key},{fields}"), options, 0);
+            assert!(text.contains("This run paid nothing"), "{text}");
+            let text = import_rows(&cluster, &format!("{respelled_key},{fields}"), options, 1);
+            assert!(text.contains(&format!("was already paid under the id {key:?}")), "{text}");
+        }
+        import_rows(&cluster, "417,refund,,,40,XTS,order-2", options, 0);
+    }
+    assert_eq!(cluster.export_balances()[&2], 2 * 1960);
+}
+
+/// runbooks-1.
+#[test]
+fn row_with_an_edited_kind_parent_or_asset_is_not_applied_again() {
+    let cluster = start_with_parents();
+    cluster.run_json("asset create --id 2 --code EUR --scale 2");
+    let applied = "an earlier run has applied the id";
+    for (row, edited_row, expected) in [
+        ("a,refund,,,40,XTS,order-1", "a,refund,,,40,XTS,order-2", applied),
+        ("+b,capture,,,40,XTS,hold-1", "+b,capture,,,40,XTS,hold-2", applied),
+        ("c,refund,,,40,XTS,order-1", "c,transfer,2,1,40,XTS,", applied),
+        ("d,transfer,2,1,40,XTS,", "d,refund,,,40,XTS,order-1", "already paid with another kind"),
+        ("e,refund,,,40,XTS,order-1", "e,refund,,,40,EUR,order-1", "asset: differs"),
+    ] {
+        import_rows(&cluster, row, "", 0);
+        let balances = cluster.export_balances();
+        // A run that applies nothing rewrites the results file.
+        import_rows(&cluster, &format!("{row}\nx,transfer,1,99,1,XTS,"), "", 1);
+        for options in ["--dry-run", "", "--allow-refusals --results other.jsonl"] {
+            let text = import_rows(&cluster, edited_row, options, 1);
+            assert!(text.contains(expected), "{text}");
+        }
+        assert_eq!(cluster.export_balances(), balances);
+    }
+    import_rows(&cluster, "f,refund,,,40,XTS,order-1", "--results other.jsonl", 0);
+    import_rows(&cluster, "f,refund,,,40,XTS,order-2", "--results other.jsonl", 1);
+    import_rows(&cluster, "order-2,refund,,,40,XTS,order-2", "", 0);
+}
+
+#[test]
+fn results_of_another_ledger_stop_no_import() {
+    let (rehearsal, cluster) = (start_with_parents(), start_with_parents());
+    import_rows(&rehearsal, "a,refund,,,40,XTS,order-1", "", 0);
+    // The ledger has the block that these results name.
+    let block = rehearsal.run_json("mint --to 1 --amount 1")["block"].as_u64();
+    while cluster.run_json("mint --to 1 --amount 1")["block"].as_u64() < block {}
+    cluster.write_file("p.csv.results.csv", rehearsal.read_file("p.csv.results.csv"));
+    import_rows(&cluster, "a,refund,,,40,XTS,order-1", "", 0);
+    assert_eq!(cluster.export_balances()[&2], 1960);
+}
+
+#[test]
+#[should_panic(expected = "the edited row was paid again")]
+fn known_bug_row_with_an_edited_parent_is_found_without_its_results_file() {
+    let cluster = start_with_parents();
+    import_rows(&cluster, "a,refund,,,40,XTS,order-1", "--results /dev/null", 0);
+    let rows = cluster.read_file("p.csv").replace("order-1", "order-2");
+    cluster.write_file("p.csv", rows);
+    cluster.run_command("import payments p.csv --expected-total 40");
+    assert_eq!(cluster.export_balances()[&2], 1960, "the edited row was paid again");
+}

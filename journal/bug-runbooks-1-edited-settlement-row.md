@@ -1,0 +1,26 @@
+# runbooks-1: An imported settlement row that is edited is paid again
+
+Status: fixed while the earlier results file exists; open without it
+
+**Found by** the tester `runbooks`, a model. **Promise:** I3.
+
+**How it showed.** A row kept its `id`, but got another `settled_payment_id`, or another `kind`. The second import paid it again. A refund with an edited `asset` was reported as committed.
+
+**Cause.** A settlement's ID derives from its parent and its key, so the edited row has an unused ID. Its request has no asset.
+
+**Fix.** The check stops before it submits anything or rewrites the results:
+
+| Edit | Evidence |
+| --- | --- |
+| From a payment to a settlement | The key is the ID of a committed payment other than the parent. |
+| From a settlement to a payment, or to another parent | The earlier results name a block for the `id`, and that block has a committed settlement with the key. A run that applies nothing keeps that block in its results. |
+| `asset` | No leg of the stored settlement has it. The row is invalid. |
+
+The results alone are no evidence: they may be those of a rehearsal, or of blocks that a restore has lost.
+
+**What remains.** Without the results file, or after a run in which the row was missing or malformed, the second edit pays again. The ledger cannot find it: a key is independent for each parent (S4), the parent selects the shard,
+and nothing indexes keys. Only a scan of all history would. Deriving the ID from the key alone would lose every stored key. Reserving each key with a cancel would put further records into every feed, and miss what 0.5.0 imported.
+
+**Cost.** One lookup per new settlement row, and one pass over the earlier results. A key cannot be reused for another parent in the next file of the same name, or be the ID of an unrelated payment.
+
+**Tests.** `row_with_an_edited_kind_parent_or_asset_is_not_applied_again`, `results_of_another_ledger_stop_no_import`, and the expected failure `known_bug_row_with_an_edited_parent_is_found_without_its_results_file`.
