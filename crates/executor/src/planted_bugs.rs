@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 
-use mergeledger_types::{Account, PeriodUsage};
+use mergeledger_types::{Account, ActorId, PeriodUsage};
 
 use crate::delta::DemandKind;
 use crate::holds::OpenHold;
@@ -47,6 +47,8 @@ pub enum PlantedBug {
     RestoreKeepsRemainder,
     /// A repeat executes, although the block that was unfinished has stored its key.
     UnfinishedKeyStaysUnused,
+    /// A checkpoint has no actor for its deferred payments.
+    CheckpointOmitsActors,
 }
 
 thread_local! {
@@ -169,4 +171,12 @@ pub(crate) fn inject_placement_time(placed_at_micros: u64) -> u64 {
         Some(PlantedBug::ReleaseRestoresNothing) => 0,
         _ => placed_at_micros,
     }
+}
+
+/// Takes the actors of a checkpoint's deferred payments.
+pub(crate) fn inject_checkpoint_actors(mut actors: Vec<ActorId>) -> Vec<ActorId> {
+    if is_planted(PlantedBug::CheckpointOmitsActors) {
+        actors.fill(ActorId::NONE);
+    }
+    actors
 }

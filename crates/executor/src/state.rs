@@ -106,6 +106,8 @@ impl LedgerState {
             holds: _,
         } = self;
         let (deferred_operations, actors): (Vec<_>, Vec<_>) = operations.iter_entries().unzip();
+        #[cfg(feature = "planted-bugs")]
+        let actors = crate::planted_bugs::inject_checkpoint_actors(actors);
         let (supply, deferred_ages) = (supply.clone(), ages.clone());
         let header = Header {
             shard,

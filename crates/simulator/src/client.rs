@@ -6,9 +6,10 @@ use std::time::Duration;
 use mergeledger_client::core::{CallId, ClientCore, ClientOutput, ClientStatistics};
 use mergeledger_node::ConnectionId;
 use mergeledger_protocol::{decode, encode};
-use mergeledger_types::{MonotonicTime, NodeId};
+use mergeledger_types::{MonotonicTime, NodeId, Principal};
 
 use crate::connections::{ConnectionEvent, Connections};
+use crate::credentials::create_principal;
 use crate::environment::{Environment, Event};
 use crate::history::{Call, CallRecorder};
 
@@ -17,8 +18,7 @@ const POLL_DELAY: Duration = Duration::from_micros(20);
 
 pub(crate) struct SimulatedClient {
     index: usize,
-    /// Clients with equal values share one certificate.
-    pub credential: usize,
+    pub principal: Principal,
     core: ClientCore,
     connections: BTreeMap<NodeId, ConnectionId>,
     /// The index in the history of each unfinished call.
@@ -30,7 +30,7 @@ impl SimulatedClient {
     pub fn new(index: usize, core: ClientCore) -> Self {
         Self {
             index,
-            credential: 0,
+            principal: create_principal(0),
             core,
             connections: BTreeMap::new(),
             calls: BTreeMap::new(),

@@ -44,6 +44,8 @@ pub struct CallRecord {
 pub(crate) struct History {
     /// Only a seal or a majority of old disks may end the ledger.
     pub may_ledger_end: bool,
+    /// The clients whose credentials have account ranges.
+    pub ranged_clients: BTreeSet<usize>,
     pub calls: Vec<CallRecord>,
     pub events: Vec<HistoryEvent>,
     /// By first block, also those of the ledgers that this one was restored from.
@@ -116,13 +118,23 @@ impl CallRecorder for History {
                 SubmitResult::Decided { outcome, .. } => {
                     *newest_block = outcome.get_block().max(*newest_block);
                     let probe = classify_outcome(&operation.body, outcome);
+                    // The checker knows no scopes. These refusals store nothing, and the second can
+                    // hide a parent that exists.
+                    let is_denial = self.ranged_clients.contains(&record.client)
+                        && matches!(probe, Probe::ScopeRefusal | Probe::MissingParent);
                     assert!(
-                        probe != Probe::MissingParent || outcome.get_block() >= record.min_block,
+                        is_denial
+                            || probe != Probe::MissingParent
+                            || outcome.get_block() >= record.min_block,
                         "{operation:?} got {outcome:?}, but its client had seen block {}",
                         record.min_block
                     );
                     probes.record_hit(probe);
-                    SubmissionResult::Decided(outcome)
+                    if is_denial {
+                        SubmissionResult::Rejected
+                    } else {
+                        SubmissionResult::Decided(outcome)
+                    }
                 }
                 SubmitResult::Invalid(_) | SubmitResult::Forbidden { .. } => {
                     assert!(operation.validate().is_err(), "valid {operation:?} was rejected");
@@ -237,6 +249,7 @@ fn classify_outcome(body: &Body, outcome: Outcome) -> Probe {
         RefusalReason::HoldExpired => Probe::ExpiredHold,
         RefusalReason::PaymentNotFound => Probe::MissingParent,
         RefusalReason::TooManyHolds => Probe::HoldLimit,
+        RefusalReason::AccountNotPermitted => Probe::ScopeRefusal,
         _ => Probe::Refusal,
     }
 }

@@ -11,6 +11,7 @@ mod bandwidth;
 mod client;
 mod cluster;
 mod connections;
+mod credentials;
 mod data_loss;
 
 mod environment;

@@ -16,9 +16,7 @@ use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::decode;
 use mergeledger_protocol::status::NodeStatus;
 use mergeledger_storage::{MemoryDisk, StorageError};
-use mergeledger_types::{
-    LegacyAnswer, LegacyCheck, LegacyQuery, MonotonicTime, NodeId, Principal, Role,
-};
+use mergeledger_types::{LegacyAnswer, LegacyCheck, LegacyQuery, MonotonicTime, NodeId, Principal};
 
 use crate::{Miscomputation, Probe};
 
@@ -453,10 +451,6 @@ impl Machine {
             .scheduler
             .schedule_after(delay, Event::Process { node: self.id, boot_nonce, event });
     }
-}
-
-pub(crate) fn create_principal(credential: usize) -> Principal {
-    Principal::Client { name: credential.to_string(), role: Role::Admin }
 }
 
 fn deliver_input(node: &mut Node, now: MonotonicTime, input: Input) {

@@ -28,7 +28,7 @@ define_probes! {
     Commit, Refusal, IdConflict, Cancellation, ContendedRefusal, UnknownOutcome, Read, Lookup,
     PeriodRefusal,
     CountRefusal, Hold, Capture, Void, Refund, Expiry, ExceededParent, ExpiredHold, MissingParent,
-    HoldLimit,
+    HoldLimit, ScopeRefusal,
     RestoredLedger, RestoredCheckpoint,
     Kill, PowerLoss, FailedDiskWrite, EmptiedDisk, SupersededProcess, RolledBackDisk, CorruptedDisk, FullDisk,
     ScrubPass, ScrubbedCorruption, Outage, AddedNode, RemovedNode, DetectedDivergence,

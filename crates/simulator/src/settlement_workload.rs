@@ -2,8 +2,8 @@
 
 use mergeledger_checker::{HistoryEvent, SubmissionResult};
 use mergeledger_types::{
-    Body, Expiry, Hold, Leg, LegPortion, MAX_HOLD_SECONDS, Operation, Outcome, PaymentId,
-    Settlement, SettlementAction,
+    Body, Expiry, Hold, Leg, LegPortion, MAX_HOLD_SECONDS, Namespace, Operation, Outcome,
+    PaymentId, Settlement, SettlementAction,
 };
 
 use crate::random::Random;
@@ -105,7 +105,12 @@ impl SettlementWorkload {
 
     /// Sometimes returns a settlement. Its parent is seldom `other`, which may have any outcome or none.
     /// `legs` supply the payee and the extra legs.
-    pub fn draw_settlement(&mut self, other: Operation, legs: [Leg; 3]) -> Option<Operation> {
+    pub fn draw_settlement(
+        &mut self,
+        other: Operation,
+        legs: [Leg; 3],
+        namespace: &Namespace,
+    ) -> Option<Operation> {
         if !self.random.draw_bool(self.settlement_probability) {
             return None;
         }
@@ -131,7 +136,7 @@ impl SettlementWorkload {
         };
         let random = &mut self.random;
         let max_key = if random.draw_bool(0.15) { SHARED_KEY_COUNT - 1 } else { u64::MAX };
-        let key = PaymentId(random.draw_integer(0..=max_key).into());
+        let key = namespace.derive_ledger_id(PaymentId(random.draw_integer(0..=max_key).into()));
         let settlement = Settlement {
             code: random.draw_bool(0.2).then_some(9),
             reference: random.draw_bool(0.2).then(|| random.draw_u128()),

@@ -1,12 +1,14 @@
 //! Open-loop client calls: submissions, reads and lookups, by clients that come and go.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_client::{ClientOptions, Consistency};
 use mergeledger_protocol::client::{BlockSelector, Query, Request};
-use mergeledger_protocol::config::AdminCommand;
-use mergeledger_types::{AssetId, SettlementRange};
+use mergeledger_protocol::config::{AdminCommand, CertificateRecord};
+use mergeledger_types::{AssetId, Operation, SettlementRange};
 
+use crate::credentials::list_tenants;
 use crate::random::Random;
 use crate::workload::{LATE_ASSET, MAIN_ASSET, Workload};
 use crate::{Call, Cluster};
@@ -15,6 +17,11 @@ pub(crate) struct Traffic {
     random: Random,
     workload: Workload,
     clients: Vec<usize>,
+    /// Chooses the tenant of each call, without shifting the other draws.
+    tenant_random: Random,
+    tenant_probability: f64,
+    /// By the tenant's name.
+    tenant_clients: BTreeMap<String, usize>,
     mean_gap: Duration,
     max_batch_size: u64,
     read_probability: f64,
@@ -26,7 +33,11 @@ pub(crate) struct Traffic {
 
 impl Traffic {
     pub fn new(mut random: Random, cluster: &mut Cluster) -> Self {
+        let mut tenant_random = Random::new(!random.clone().draw_u64());
         let mut traffic = Self {
+            tenant_probability: tenant_random.choose_item(&[0.0, 0.3, 0.3, 0.8]),
+            tenant_random,
+            tenant_clients: BTreeMap::new(),
             workload: Workload::new(random.fork(), cluster.get_config().get_shard_count()),
             clients: Vec::new(),
             mean_gap: cluster.scale_duration(random.draw_millis(20..=200)),
@@ -65,7 +76,7 @@ impl Traffic {
     /// Replaces the clients with ones that wait for their results.
     pub fn end_disruptions(&mut self, cluster: &mut Cluster) {
         self.is_disruptive = false;
-        self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
+        self.replace_clients(cluster);
     }
 
     /// Continues on a restored cluster, which may lack the outcomes of earlier operations.
@@ -73,7 +84,7 @@ impl Traffic {
         self.workload.move_to_cluster(cluster.get_unix_micros());
         self.next_call_time = Duration::ZERO;
         self.mean_gap = cluster.scale_duration(self.random.draw_millis(20..=200));
-        self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
+        self.replace_clients(cluster);
     }
 
     /// Starts a call if one is due, and returns the time of the next.
@@ -87,10 +98,50 @@ impl Traffic {
                 }
                 self.clients[slot] = self.add_client(cluster);
             }
-            let call = self.draw_call(cluster);
-            cluster.start_call(self.clients[slot], call);
+            let tenant = self.draw_tenant(cluster);
+            self.workload.namespace =
+                tenant.as_ref().map(|it| it.get_scope().namespace).unwrap_or_default();
+            match (self.draw_call(cluster), tenant) {
+                (Call::Submit(operations), Some(tenant)) => {
+                    self.submit_for_tenant(cluster, &tenant, operations, self.clients[slot])
+                }
+                (call, _) => _ = cluster.start_call(self.clients[slot], call),
+            }
         }
         self.next_call_time
+    }
+
+    fn draw_tenant(&mut self, cluster: &Cluster) -> Option<CertificateRecord> {
+        let has_actors = !cluster.get_config().audit_log.actors.0.is_empty();
+        (has_actors && self.tenant_random.draw_bool(self.tenant_probability))
+            .then(|| self.tenant_random.choose_item(&list_tenants()))
+    }
+
+    /// `admin_client` submits what the tenant's scope forbids.
+    fn submit_for_tenant(
+        &mut self,
+        cluster: &mut Cluster,
+        tenant: &CertificateRecord,
+        operations: Vec<Operation>,
+        admin_client: usize,
+    ) {
+        let scope = tenant.get_scope();
+        let is_permitted = |it: &Operation| scope.check_operation(it.id, (&it.body).into()).is_ok();
+        let (permitted, forbidden): (Vec<_>, Vec<_>) =
+            operations.into_iter().partition(is_permitted);
+        let options = self.draw_client_options(cluster);
+        let tenant_client = *(self.tenant_clients.entry(tenant.name.clone()))
+            .or_insert_with(|| cluster.add_tenant_client(options, tenant));
+        for (client, operations) in [(tenant_client, permitted), (admin_client, forbidden)] {
+            if !operations.is_empty() {
+                cluster.start_call(client, Call::Submit(operations));
+            }
+        }
+    }
+
+    fn replace_clients(&mut self, cluster: &mut Cluster) {
+        self.clients = (0..self.clients.len()).map(|_| self.add_client(cluster)).collect();
+        self.tenant_clients.clear();
     }
 
     fn draw_call(&mut self, cluster: &Cluster) -> Call {
@@ -131,11 +182,16 @@ impl Traffic {
     }
 
     fn add_client(&mut self, cluster: &mut Cluster) -> usize {
+        let options = self.draw_client_options(cluster);
+        cluster.add_client(options)
+    }
+
+    fn draw_client_options(&mut self, cluster: &Cluster) -> ClientOptions {
         let mut options = ClientOptions::default();
         if self.is_disruptive {
             options.timeout = cluster.scale_duration(self.random.draw_millis(300..=10_000));
         }
-        cluster.add_client(options)
+        options
     }
 }
 

@@ -2,7 +2,7 @@
 
 use mergeledger_types::{
     AccountId, AccountOpening, AssetId, Body, Leg, Limits, LimitsPatch, MAX_AMOUNT, MAX_LEG_COUNT,
-    MAX_MEMO_BYTES, Operation, PaymentId, ShardCount, SupplyChange, Sweep,
+    MAX_MEMO_BYTES, Namespace, Operation, PaymentId, ShardCount, SupplyChange, Sweep,
 };
 
 use crate::period_workload::PeriodWorkload;
@@ -50,6 +50,8 @@ pub(crate) struct Workload {
     periods: Option<PeriodWorkload>,
     pub settlements: Option<SettlementWorkload>,
     random_id_probability: f64,
+    /// Of new IDs and keys.
+    pub namespace: Namespace,
     /// Every valid operation so far.
     issued: Vec<Operation>,
 }
@@ -93,6 +95,7 @@ impl Workload {
             max_amount: random.choose_item(&[1, 10, 50, 200]),
             limit_probability: random.choose_item(&[0.0, 0.3, 0.8]),
             random_id_probability: random.choose_item(&[0.0, 0.05, 0.5, 1.0]),
+            namespace: Namespace::default(),
             periods: None,
             settlements: None,
             issued: Vec::new(),
@@ -202,7 +205,7 @@ impl Workload {
     fn draw_settlement(&mut self) -> Option<Operation> {
         self.settlements.as_ref()?;
         let (other, legs) = (self.draw_issued_operation()?, [(); 3].map(|()| self.draw_leg()));
-        self.settlements.as_mut()?.draw_settlement(other, legs)
+        self.settlements.as_mut()?.draw_settlement(other, legs, &self.namespace)
     }
 
     /// Returns distinct accounts, often all of them.
@@ -238,11 +241,9 @@ impl Workload {
 
     fn draw_new_id(&mut self, unix_millis: u64) -> PaymentId {
         let bits = self.random.draw_u128();
-        if self.random.draw_bool(self.random_id_probability) {
-            PaymentId(bits)
-        } else {
-            PaymentId(u128::from(unix_millis) << 80 | bits >> 48)
-        }
+        let is_random = self.random.draw_bool(self.random_id_probability);
+        let id = if is_random { bits } else { u128::from(unix_millis) << 80 | bits >> 48 };
+        self.namespace.derive_ledger_id(PaymentId(id))
     }
 
     /// Turns some transfers into sweeps, and gives some payments a memo.

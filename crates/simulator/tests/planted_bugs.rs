@@ -356,3 +356,11 @@ fn parent_state_without_the_id_window_is_an_exceeded_parent() {
 fn key_that_executes_twice_fails_the_digest_comparison() {
     assert_wallet_bug_is_caught("fork: nodes", rule_bugs::PlantedBug::UnfinishedKeyStaysUnused);
 }
+
+/// history-1
+#[test]
+fn checkpoint_without_the_actors_of_deferred_payments_fails_the_comparison_of_copies() {
+    assert_bug_is_caught("a checkpoint does not reproduce queue", |_| {
+        rule_bugs::plant_bug(rule_bugs::PlantedBug::CheckpointOmitsActors)
+    });
+}

@@ -8,7 +8,7 @@ use mergeledger_simulator::{
 };
 
 /// Only wallet runs reach these.
-const WALLET_PROBES: [Probe; 12] = [
+const WALLET_PROBES: [Probe; 13] = [
     Probe::CountRefusal,
     Probe::Hold,
     Probe::Capture,
@@ -19,6 +19,7 @@ const WALLET_PROBES: [Probe; 12] = [
     Probe::ExpiredHold,
     Probe::MissingParent,
     Probe::HoldLimit,
+    Probe::ScopeRefusal,
     Probe::RestoredLedger,
     Probe::RestoredCheckpoint,
 ];

@@ -1,12 +1,13 @@
 //! Client calls, and the final check of everything that they returned.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mergeledger_checker::{HistoryEvent, check_history};
 use mergeledger_client::core::ClientCore;
 use mergeledger_client::{ClientOptions, ClientStatistics, SubmitResult};
 use mergeledger_protocol::client::{Request, RequestFrame, Response};
-use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::config::{AdminCommand, CertificateRecord};
 use mergeledger_protocol::early_cuts::IntervalActivation;
 use mergeledger_protocol::encode;
 use mergeledger_types::{
@@ -16,7 +17,8 @@ use mergeledger_types::{
 use super::{Cluster, DIRECT_CONNECTION};
 use crate::audit::audit_replicas;
 use crate::client::SimulatedClient;
-use crate::machine::{Input, Machine, create_principal};
+use crate::credentials::{check_actor, create_principal};
+use crate::machine::{Input, Machine};
 use crate::{Call, CallRecord, Probe, RunReport};
 
 /// Longer than the timeout of any client.
@@ -40,6 +42,18 @@ impl Cluster {
         let core = ClientCore::new(config, Role::Admin, options, self.random.draw_u64());
         self.clients.push(SimulatedClient::new(self.clients.len(), core));
         self.clients.len() - 1
+    }
+
+    /// Like [`Cluster::add_client`]. The client only submits, and its IDs are in the tenant's namespace already.
+    pub(crate) fn add_tenant_client(
+        &mut self,
+        options: ClientOptions,
+        tenant: &CertificateRecord,
+    ) -> usize {
+        let client = self.add_client(options);
+        self.clients[client].principal = tenant.get_principal();
+        self.history.ranged_clients.extend(tenant.get_scope().has_ranges().then_some(client));
+        client
     }
 
     pub fn get_client_statistics(&self, client: usize) -> ClientStatistics {
@@ -186,6 +200,22 @@ impl Cluster {
         self.history.events.push(bound);
     }
 
+    fn check_actors(&self, audit_events: &[HistoryEvent]) {
+        let mut submitters = BTreeMap::<_, BTreeSet<_>>::new();
+        for record in &self.history.calls {
+            let Call::Submit(operations) = &record.call else { continue };
+            for operation in operations {
+                let principal = self.clients[record.client].principal.clone();
+                submitters.entry(operation.id).or_default().insert(principal);
+            }
+        }
+        for event in audit_events {
+            if let HistoryEvent::Lookup { stored: Some(stored), .. } = event {
+                check_actor(stored, &submitters, &self.config);
+            }
+        }
+    }
+
     /// Heals all faults, requires an outcome for every operation, audits all replicas, and checks
     /// the history against the promises.
     pub fn verify_run(&mut self) -> RunReport {
@@ -204,6 +234,7 @@ impl Cluster {
         self.decide_unknown_settlements();
         let ids = self.history.list_possible_ids();
         let audit_events = audit_replicas(self, &ids);
+        self.check_actors(&audit_events);
         let activations = self.get_config().rules.clone().into_iter().map(|activation| {
             HistoryEvent::RulesActivation {
                 version: activation.version.0,

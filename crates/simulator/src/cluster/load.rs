@@ -74,7 +74,7 @@ impl LoadSimulation {
         seed: u64,
     ) -> Self {
         let payment_scale = parameters.hardware.payment_scale;
-        let mut cluster = Cluster::new(cluster_parameters, seed);
+        let mut cluster = Cluster::without_credentials(cluster_parameters, seed);
         cluster.wait_until_healthy();
         let client = cluster.add_client(ClientOptions::default());
         cluster.run_command(client, create_asset_command(MAIN_ASSET));
@@ -107,7 +107,8 @@ impl LoadSimulation {
             let preferred_row = options.preferred_row.or(Some(row));
             let options = ClientOptions { preferred_row, ..ClientOptions::default() };
             let client = self.cluster.add_client(options);
-            self.cluster.clients[client].credential = self.callers.len() + 1;
+            self.cluster.clients[client].principal =
+                crate::credentials::create_principal(self.callers.len() + 1);
             client
         };
         let clients = rows.cycle().take(options.client_count).map(add_client).collect();

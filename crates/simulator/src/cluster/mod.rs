@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mergeledger_node::{ConnectionId, NodeError, Outputs};
+use mergeledger_node::{ConnectionId, Node, NodeError, Outputs};
 use mergeledger_protocol::client::{RequestId, Response};
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::encode;
@@ -30,7 +30,7 @@ use crate::connections::{ConnectionEvent, Connections};
 
 use crate::environment::{Environment, Event};
 use crate::history::History;
-use crate::machine::{Input, Machine, create_principal};
+use crate::machine::{Input, Machine};
 use crate::monitor::{Monitor, describe_frame};
 use crate::network::Network;
 use crate::random::Random;
@@ -39,6 +39,8 @@ use crate::{ClusterParameters, NodeAction, Probe};
 /// Carries the requests of [`Cluster::send_requests`], without delay or loss.
 const DIRECT_CONNECTION: ConnectionId = 0;
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(200);
+/// Above that of every random run. The comparison of a larger node would slow the load model.
+const MAX_COMPARED_ACCOUNT_COUNT: u64 = 1024;
 const CONDITION_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a client takes to notice that a machine has gone silent, at most.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,7 +71,13 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts every node on an empty disk.
-    pub fn new(parameters: ClusterParameters, seed: u64) -> Self {
+    pub fn new(mut parameters: ClusterParameters, seed: u64) -> Self {
+        crate::credentials::record_credentials(&mut parameters.genesis);
+        Self::without_credentials(parameters, seed)
+    }
+
+    /// For the load model, whose callers have certificates of their own.
+    fn without_credentials(parameters: ClusterParameters, seed: u64) -> Self {
         let genesis = parameters.genesis.clone();
         let mut cluster = Self::without_machines(parameters, seed);
         if cluster.parameters.has_archive {
@@ -203,6 +211,7 @@ impl Cluster {
                     );
                     self.monitor.inspect_status(status, &mut environment.probes);
                 }
+                self.check_checkpoint_copies();
                 self.replace_diverged_disks();
                 self.report_audit();
                 self.check_local_deletions();
@@ -211,6 +220,19 @@ impl Cluster {
                 self.save_random_checkpoints();
                 self.record_block_time();
             }
+        }
+    }
+
+    /// Compares one node's state in memory with what its checkpoints would restore. The nodes take turns.
+    fn check_checkpoint_copies(&self) {
+        let turn = self.get_time().as_millis() / OBSERVATION_INTERVAL.as_millis();
+        let machine = self.machines.iter().nth(turn as usize % self.machines.len().max(1));
+        if let Some((id, machine)) = machine
+            && machine.get_status().is_some_and(|it| it.account_count <= MAX_COMPARED_ACCOUNT_COUNT)
+            && let Some((shard, field)) =
+                machine.get_node().and_then(Node::find_checkpoint_omission)
+        {
+            panic!("a checkpoint does not reproduce {field} of shard {shard} on node {id}");
         }
     }
 
@@ -227,7 +249,7 @@ impl Cluster {
             }
             (ConnectionEvent::Request(_), _) if connection.is_broken => {}
             (ConnectionEvent::Request(bytes), Some(machine)) if machine.accepts_connections() => {
-                let principal = create_principal(client.credential);
+                let principal = client.principal.clone();
                 let input = Input::Request { connection: id, principal, bytes };
                 machine.push_input(input, environment);
             }
