@@ -66,7 +66,7 @@ one index key share a candidate, so both costs are linear.
 | Account IDs in a URL | 2,500 |
 | IDs in a lookup | 10,000 |
 | Batches at one gateway, until each has its results and its reply is sent, also after the caller disconnects. A batch counts as its body or, if that is more, 512 bytes per operation or 1,024 per settlement, 64 per further leg, and its error messages | 512 MiB |
-| The same for reads, each as 8 KiB, and a lookup also as its body and 1 KiB per ID. One token thus has at most 28,672 pending reads | 256 MiB |
+| The same for reads, each as 8 KiB, and a read of several IDs also as its body and 1 KiB per ID. One token thus has at most 28,672 pending reads | 256 MiB |
 | The same for other requests | 128 MiB, and as much again for the role `admin` |
 | Pages of the feed, pages of the index, and lists of settlements that one gateway builds or sends. A further request waits up to 10 s, and then gets 429 | 128 MiB each |
 | Lists of accounts and payments above 64 KiB that one gateway sends. A further one gets 429 | 128 MiB |

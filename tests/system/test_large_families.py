@@ -1,7 +1,8 @@
-"""The cost of settlements and reads in a family with many settlements, and the memory of answers."""
+"""The cost of settlements and reads in a large family, and the memory of answers."""
 
 import os
 import socket
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -44,7 +45,7 @@ def read_cpu_seconds(cluster):
 
 
 def send_concurrent_reads(cluster, path, token, request_count):
-    """Sends all requests before it reads a reply, and returns the distinct statuses."""
+    """Sends all requests before it reads a reply, and returns the count of each status."""
     address = ("127.0.0.1", cluster.http_ports[1])
     connections = [socket.create_connection(address, timeout=120) for _ in range(request_count)]
     headers = f"Host: ledger\r\nAuthorization: Bearer {token}\r\nConnection: close"
@@ -59,7 +60,7 @@ def send_concurrent_reads(cluster, path, token, request_count):
             return status
 
     with ThreadPoolExecutor(request_count) as executor:
-        return set(executor.map(read_status, connections))
+        return Counter(executor.map(read_status, connections))
 
 
 def check_memory_growth(cluster, initial_mebibytes, max_mebibytes):
@@ -122,8 +123,32 @@ def test_long_list_is_refused_or_paged_and_does_not_enlarge_other_reads():
 
     initial_mebibytes = read_peak_mebibytes(cluster)
     statuses = send_concurrent_reads(cluster, "/v1/payments/hold", cluster.token, 400)
-    check_promise(statuses == {200}, f"the statuses are {statuses}")
+    check_promise(set(statuses) == {200}, f"the statuses are {statuses}")
     check_memory_growth(cluster, initial_mebibytes, 200)
+
+
+@pytest.mark.resources(seconds=30)
+def test_hidden_settlements_count_towards_no_limit_of_a_list():
+    cluster = start_cluster_with_hold()
+    cluster.create_accounts(3)
+    # Account 3 is empty, so its fee refuses the capture, which only its own readers see.
+    fee = {"from": "3", "to": "1", "amount": "1", "asset": 1}
+    expected_ids = []
+    for prefix in "abc":
+        result = cluster.commit_operations(build_captures(prefix, 1))[0]
+        expected_ids.append(result["settlement_id"])
+        cluster.submit_operations(build_captures(f"{prefix}-hidden", 4000, extra_legs=[fee]))
+    options = ("--name", "shop", "--role", "read", "--read-accounts", 2)
+    token = cluster.run_command("token", "create", *options, "--namespace=shop").stdout.strip()
+    hold_id = cluster.fetch_json(f"/v1/payments/{expected_ids[0]}")["settled_payment_id"]
+    path = f"/v1/payments/ledger:{hold_id}/settlements"
+    pages = [cluster.fetch_json(f"{path}?limit=1", token=token)]
+    while cursor := pages[-1].get("next_cursor"):
+        pages.append(cluster.fetch_json(f"{path}?limit=1&cursor={cursor}", token=token))
+        require_condition(len(pages) < 9, f"the refusals are not hidden: {pages[-1]}")
+    pages.append(cluster.fetch_json(path, token=token))
+    ids = [[it["id"] for it in page["settlements"]] for page in pages]
+    check_promise(ids == [*([it] for it in expected_ids), expected_ids], f"the pages are {ids}")
 
 
 @pytest.mark.resources(seconds=60)
@@ -133,7 +158,7 @@ def test_concurrent_lists_stay_within_the_budget():
     cluster.submit_operations(build_captures("refused", 5_000, memo="x" * 100))
     initial_mebibytes = read_peak_mebibytes(cluster)
     statuses = send_concurrent_reads(cluster, "/v1/payments/hold/settlements", cluster.token, 400)
-    check_promise(200 in statuses and statuses <= {200, 429}, f"the statuses are {statuses}")
+    check_promise(200 in statuses and set(statuses) <= {200, 429}, f"got {statuses}")
     check_memory_growth(cluster, initial_mebibytes, 400)
 
 
@@ -145,8 +170,19 @@ def test_concurrent_scoped_feed_pages_stay_within_the_budget():
     token = cluster.run_command("token", "create", *options).stdout.strip()
     initial_mebibytes = read_peak_mebibytes(cluster)
     statuses = send_concurrent_reads(cluster, "/v1/feed?limit=10000", token, 400)
-    check_promise(200 in statuses and statuses <= {200, 429}, f"the statuses are {statuses}")
+    check_promise(200 in statuses and set(statuses) <= {200, 429}, f"got {statuses}")
     check_memory_growth(cluster, initial_mebibytes, 400)
+
+
+@pytest.mark.resources(seconds=40)
+def test_waiting_account_reads_by_url_are_charged_per_id():
+    cluster = start_local_cluster("--nodes=1", "--shards=1", "--workers=2", "--block-interval=1s")
+    cluster.create_accounts(1)
+    block = cluster.fetch_json("/v1/accounts/1")["block"] + 10
+    path = f"/v1/accounts?min_block={block}&ids={','.join(map(str, range(1, 2501)))}"
+    statuses = send_concurrent_reads(cluster, path, cluster.token, 200)
+    # One token's 224 MiB hold 91 reads of 2,500 KiB.
+    check_promise(0 < statuses[200] <= 91 and set(statuses) == {200, 429}, f"got {statuses}")
 
 
 @pytest.mark.resources(seconds=90)

@@ -120,11 +120,14 @@ pub(crate) struct ListParameters {
 )]
 pub(crate) async fn list_accounts(request: ApiRequest) -> Result<Response, Problem> {
     let ApiRequest { gateway, caller, .. } = &request;
-    let ReadConsistency(consistency) = request.read_consistency().await?;
     let query: ListParameters = request.parse_query()?;
-    if query.ids.split(',').count() > MAX_READ_ACCOUNT_COUNT {
+    let id_count = query.ids.split(',').count();
+    if id_count > MAX_READ_ACCOUNT_COUNT {
         return Err(Problem::from_exceeded_limit(MAX_READ_ACCOUNT_COUNT, "account IDs"));
     }
+    let mut permit = caller.budget.create_permit(PoolKind::Lookup);
+    permit.reserve_answers(id_count)?;
+    let ReadConsistency(consistency) = request.read_consistency().await?;
     let ids = query.ids.split(',').map(|text| parse_account_field("ids", text));
     let ids = ids.collect::<Result<Vec<_>, _>>()?;
     let mut answer = gateway.client.read_accounts(&ids, consistency).await?;

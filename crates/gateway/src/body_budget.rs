@@ -20,6 +20,9 @@ const MAX_HELD_TO_FREE_RATIO: usize = 7;
 /// that the smallest server admits, and a flood of them is shed before any payment.
 const READ_REQUEST_BYTES: usize = 8 << 10;
 
+/// Until the reply is encoded, an ID and its answer hold about this much memory.
+const ANSWER_BYTES: usize = 1 << 10;
+
 /// The pools are separate, so that batches cannot block single requests, lookups no writes, and no
 /// other role an administrator's freeze.
 #[derive(Clone, Copy, PartialEq)]
@@ -108,6 +111,10 @@ impl MemoryPermit {
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail));
         }
         Ok(())
+    }
+
+    pub fn reserve_answers(&mut self, id_count: usize) -> Result<(), Problem> {
+        self.reserve_bytes(id_count * ANSWER_BYTES)
     }
 
     /// Returns all but `max_bytes` to the pool.

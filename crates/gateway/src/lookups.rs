@@ -17,9 +17,6 @@ use crate::reads::ReadConsistency;
 use crate::request::ApiRequest;
 use crate::{SharedGateway, problem::Problem};
 
-/// Until the reply is encoded, an ID and its answer hold about this much memory.
-const ANSWER_BYTES: usize = 1 << 10;
-
 /// Get many accounts at one block
 #[utoipa::path(
     post,
@@ -93,6 +90,6 @@ async fn admit_lookup<Id>(
     if ids.len() > MAX_LOOKUP_ID_COUNT {
         return Err(Problem::from_exceeded_limit(MAX_LOOKUP_ID_COUNT, "IDs"));
     }
-    permit.reserve_bytes(ids.len() * ANSWER_BYTES)?;
+    permit.reserve_answers(ids.len())?;
     Ok(ReadConsistency::from_min_block(&gateway.client, *min_block).await?.0)
 }

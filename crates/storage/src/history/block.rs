@@ -362,6 +362,16 @@ mod tests {
         assert!(left == right, "the order depends on the layout");
     }
 
+    /// The index rebuild clears the dense range of a replacement object's block.
+    #[test]
+    fn block_with_a_cleared_dense_range_has_only_outliers() {
+        let operations = [Operation { id: PaymentId(1), body: Body::Cancel }].into_iter().collect();
+        let decided = DecidedBlock::new(BlockNumber(1), 0, operations);
+        let mut encoded = MemoryBlock::encode(&decided, KeyRange::FULL).encoded;
+        encoded.header.dense_range = KeyRange::EMPTY;
+        assert_eq!(encoded.collect_outliers().unwrap().len(), 1);
+    }
+
     proptest! {
         #[test]
         fn block_count_is_exact_with_any_empty_blocks(numbers in prop::collection::btree_set(1..20_u64, 0..20)) {
