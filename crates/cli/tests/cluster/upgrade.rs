@@ -1,5 +1,7 @@
 //! An upgrade to the next release, which takes one full stop.
 
+use std::process::Stdio;
+
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::NodeId;
 
@@ -35,7 +37,8 @@ fn rules_rise_while_a_node_stays_down_under_the_load_of_an_older_client() {
 
     processes.clear();
     let mut processes = [1, 2, 3].map(|node| {
-        BackgroundProcess::spawn(&mut cluster.create_command(&format!("start node-{node}.toml")))
+        let mut command = cluster.create_command(&format!("start node-{node}.toml"));
+        BackgroundProcess::spawn(command.stderr(Stdio::piped()))
     });
     wait_until("an older node exits", || processes.iter_mut().any(|process| !process.is_running()));
     let index = processes.iter_mut().position(|process| !process.is_running()).unwrap();
