@@ -143,6 +143,11 @@ impl ShardCount {
         self.scale_hash(id.compute_routing_hash())
     }
 
+    /// Returns the shard in which a release up to 0.4.0 stored `id`.
+    pub fn get_released_payment_shard(self, id: PaymentId) -> ShardId {
+        self.scale_hash(id.compute_released_routing_hash())
+    }
+
     pub fn iter_shards(self) -> impl DoubleEndedIterator<Item = ShardId> + Clone {
         (0..self.0).map(ShardId)
     }

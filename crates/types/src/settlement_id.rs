@@ -61,6 +61,12 @@ impl PaymentId {
         if self.is_settlement() {
             return (self.0 >> 64) as u64 & !ROUNDING_MASK;
         }
+        self.compute_released_routing_hash()
+    }
+
+    /// Releases up to 0.4.0 routed every ID by this, also one that has a settlement's form.
+    #[inline(always)]
+    pub(crate) fn compute_released_routing_hash(self) -> u64 {
         xxh3_64(&self.0.to_le_bytes())
     }
 }

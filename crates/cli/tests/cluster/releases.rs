@@ -181,3 +181,31 @@ fn node_that_is_declared_lost_does_not_delay_a_copy_after_an_upgrade() {
     assert!(text.contains("insufficient_funds"), "{text}");
     cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
 }
+
+/// `scripts/write-reserved-id-fixture` wrote the fixture.
+#[test]
+fn lookups_find_what_0_4_0_stored_with_a_reserved_id() {
+    let _port_lock = lock_fixture_ports(9764);
+    let cluster = extract_fixture("reserved-id-0.4.0.tar.xz");
+    let _nodes = start_nodes(&cluster, &[]);
+    cluster.wait_until_healthy();
+    let get_id = |index| format!("00000000-0001-f5e7-715e-76000000000{index}");
+    for id in (0..8).map(get_id) {
+        let text = cluster.run_text(&format!("payment get {id}"), 0);
+        assert!(text.contains("committed"), "{text}");
+    }
+    assert!(!cluster.run_command(&format!("payment get {}", get_id(8))).status.success());
+}
+
+/// See `journal/bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md`.
+#[test]
+#[should_panic(expected = "the retry has no outcome")]
+fn known_bug_retry_of_a_reserved_id_of_0_4_0_returns_its_outcome() {
+    let _port_lock = lock_fixture_ports(9764);
+    let cluster = extract_fixture("reserved-id-0.4.0.tar.xz");
+    let _nodes = start_nodes(&cluster, &[]);
+    cluster.wait_until_healthy();
+    let output = cluster
+        .run_command("mint --id 00000000-0001-f5e7-715e-760000000001 --to 7 --amount 1 --asset 1");
+    assert!(output.status.success(), "the retry has no outcome: {output:?}");
+}

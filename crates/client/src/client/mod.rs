@@ -5,6 +5,7 @@ mod administration;
 mod block_times;
 mod capacity;
 mod reads;
+mod reserved_ids;
 mod settlements;
 mod submissions;
 mod voter_quorum;

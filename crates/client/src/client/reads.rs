@@ -82,7 +82,17 @@ impl Client {
             .await?
         {
             Reply::Payments(records) => {
-                Ok(records.into_iter().map(|record| self.scope.filter_record(record?)).collect())
+                let missing_ids = Vec::from_iter(
+                    ids.iter()
+                        .zip(&records)
+                        .filter(|(id, it)| it.is_none() && id.is_settlement())
+                        .map(|it| *it.0),
+                );
+                let reserved_records = Box::pin(self.find_reserved_records(&missing_ids)).await?;
+                let complete_record = |(id, record): (_, Option<_>)| {
+                    self.scope.filter_record(record.or_else(|| reserved_records.get(id).cloned())?)
+                };
+                Ok(ids.iter().zip(records).map(complete_record).collect())
             }
             _ => Err(ClientError::UnexpectedResponse),
         }
@@ -119,15 +129,19 @@ impl Client {
     /// Only a shard with an outcome in a block stores its time.
     async fn fetch_block_time(&self, stored: &StoredOperation) -> Result<u64, ClientError> {
         let shard_count = self.get_cached_config().get_shard_count();
-        let shard = shard_count.get_payment_shard(stored.operation.id);
-        let block = stored.outcome.get_block();
-        let (selector, query) = (BlockSelector::AtLeast(block), Query::GetBlockTime(block));
-        let Answer::BlockTime(Some(time)) = self.send_query(None, shard, selector, query).await?
-        else {
-            return Err(ClientError::UnexpectedResponse);
-        };
-        self.handle.block_times.insert_time(block, time);
-        Ok(time)
+        let (id, block) = (stored.operation.id, stored.outcome.get_block());
+        // See the module `reserved_ids`.
+        for shard in [shard_count.get_payment_shard(id), shard_count.get_released_payment_shard(id)]
+        {
+            let (selector, query) = (BlockSelector::AtLeast(block), Query::GetBlockTime(block));
+            if let Answer::BlockTime(Some(time)) =
+                self.send_query(None, shard, selector, query).await?
+            {
+                self.handle.block_times.insert_time(block, time);
+                return Ok(time);
+            }
+        }
+        Err(ClientError::UnexpectedResponse)
     }
 
     /// Starts reading every account at one block. The block stays readable for 5 minutes or 1,500

@@ -303,7 +303,7 @@ impl QueryTask {
                     Query::ReadSettlements(_, range) => {
                         (Some(range), list_targets(range, pending.scope.as_deref()))
                     }
-                    _ => (None, vec![LookupTarget::Record]),
+                    _ => (None, vec![LookupTarget::ReleasedRecord]),
                 };
                 let mut lookup =
                     pending.lookup.take().unwrap_or_else(|| Box::new(PartialLookup::new(ids)));

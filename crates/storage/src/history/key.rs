@@ -63,6 +63,11 @@ impl IdHash {
         Self::compute(get_id_key(id), HASH_SEED)
     }
 
+    /// Returns the hash of releases up to 0.4.0, which had no families.
+    pub fn from_released_id(id: PaymentId) -> Self {
+        Self::compute(id.0, HASH_SEED)
+    }
+
     #[inline]
     pub fn from_settlement_key(key: SettlementKey, id: PaymentId) -> Self {
         Self::compute(id.0, HASH_SEED + key as u64)

@@ -71,7 +71,7 @@ pub(super) fn find_operations<'a>(
     search.resolve_candidates(&mut resolver, &mut archive_search)?;
     if !unfiltered_runs.is_empty() {
         // A commit in a dense range may precede one that these runs have.
-        if matches!(lookup.target, LookupTarget::Record) {
+        if lookup.target.is_record() {
             resolver.remove_found_queries(&mut lists);
         }
         lists.iter().try_for_each(|list| search.search_index(unfiltered_runs, list))?;
@@ -408,7 +408,7 @@ impl<'a> CandidateResolver<'a> {
     pub fn into_lookup(self, mut unresolved_positions: Vec<u32>) -> MemoryLookup {
         unresolved_positions.sort_unstable();
         unresolved_positions.dedup();
-        if !matches!(self.lookup.target, LookupTarget::Record) {
+        if !self.lookup.target.is_record() {
             return MemoryLookup { stored: self.settlement_hits.into_hits(), unresolved_positions };
         }
         let mut stored = self.hits;
@@ -430,7 +430,7 @@ impl<'a> CandidateResolver<'a> {
         candidates: &[Candidate],
         mut resolve: impl FnMut(&mut Self, &[Candidate]) -> Result<(), E>,
     ) -> Result<(), E> {
-        if matches!(self.lookup.target, LookupTarget::Record) {
+        if self.lookup.target.is_record() {
             return resolve(self, candidates);
         }
         let (mut candidates, mut block_count) = (candidates.to_vec(), 1);
@@ -461,7 +461,9 @@ impl<'a> CandidateResolver<'a> {
     /// a parent's hit may be unsearched.
     fn remove_found_queries(&self, lists: &mut Vec<QueryList>) {
         let mut positions = match self.lookup.target {
-            LookupTarget::Record => Vec::from_iter(self.hits.iter().map(|hit| hit.0)),
+            LookupTarget::Record | LookupTarget::ReleasedRecord => {
+                Vec::from_iter(self.hits.iter().map(|hit| hit.0))
+            }
             LookupTarget::LastCommit => self.settlement_hits.iter_positions().collect(),
             LookupTarget::Settlements(..) => return,
         };
@@ -525,7 +527,7 @@ impl<'a> CandidateResolver<'a> {
                 pages.push((encoded, page_index, group));
             }
         }
-        if matches!(self.lookup.target, LookupTarget::Record) {
+        if self.lookup.target.is_record() {
             self.hits.reserve(candidates.len().min(self.lookup.ids.len()));
         }
         for &(encoded, page_index, group) in
@@ -546,7 +548,7 @@ impl<'a> CandidateResolver<'a> {
         candidates: &[Candidate],
     ) -> Result<(), DecodeError> {
         let block = candidates[0].block;
-        if !matches!(self.lookup.target, LookupTarget::Record)
+        if !self.lookup.target.is_record()
             || candidates.len() > PAGE_OPERATION_COUNT
             || candidates.len() > 1 && page.get_row_count() > MAX_SCANNED_ROW_COUNT
             || candidates.iter().any(|candidate| candidate.position.is_none())
@@ -567,7 +569,7 @@ impl<'a> CandidateResolver<'a> {
     fn search_by_row(&mut self, mut page: Page, block: BlockNumber) -> Result<(), DecodeError> {
         for (row_index, id) in Vec::from_iter(page.iter_ids().enumerate()) {
             let queried_id = match self.lookup.target {
-                LookupTarget::Record => Some(id),
+                LookupTarget::Record | LookupTarget::ReleasedRecord => Some(id),
                 LookupTarget::LastCommit if page.find_refusal(row_index).is_some() => None,
                 _ => page.find_parent(row_index, id)?,
             };
@@ -582,7 +584,7 @@ impl<'a> CandidateResolver<'a> {
     pub fn search_block(&mut self, decided: &DecidedBlock) {
         for record in decided.iter_records() {
             let queried_id = match self.lookup.target {
-                LookupTarget::Record => Some(record.id),
+                LookupTarget::Record | LookupTarget::ReleasedRecord => Some(record.id),
                 _ => record.body.get_settlement().map(|settlement| settlement.parent),
             };
             if let Some(queried_id) = queried_id {
@@ -606,7 +608,9 @@ impl<'a> CandidateResolver<'a> {
         let tail = &sorted_ids[sorted_ids.partition_point(|entry| entry.0 < queried_id)..];
         for &(_, position) in tail.iter().take_while(|entry| entry.0 == queried_id) {
             match self.lookup.target {
-                LookupTarget::Record => self.hits.push((position, get_record()?)),
+                LookupTarget::Record | LookupTarget::ReleasedRecord => {
+                    self.hits.push((position, get_record()?))
+                }
                 target => self.settlement_hits.add_record(target, position, get_record()?),
             }
         }

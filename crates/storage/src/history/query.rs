@@ -48,13 +48,15 @@ impl QueryList {
     pub fn split_ids(lookup: Lookup, range: KeyRange) -> [Self; 2] {
         let ids = &*lookup.list_page_ids();
         let (mut cluster, mut others) = (Self::new(Self::MAX_SCAN_COUNT), Self::new(1));
-        if ids.iter().any(|&id| range.contains_key(get_id_key(id))) {
+        let has_released_keys = matches!(lookup.target, LookupTarget::ReleasedRecord);
+        let is_in_range = |id: PaymentId| {
+            range.contains_key(get_id_key(id)) || has_released_keys && range.contains_key(id.0)
+        };
+        if ids.iter().any(|&id| is_in_range(id)) {
             let window = find_densest_window(ids, |id| id.0);
             cluster.queries.reserve(ids.len());
             others.queries.reserve(ids.len());
-            for (position, &id) in
-                (0..).zip(ids).filter(|&(_, &id)| range.contains_key(get_id_key(id)))
-            {
+            for (position, &id) in (0..).zip(ids).filter(|&(_, &id)| is_in_range(id)) {
                 let list = match window.contains_key(get_id_key(id)) {
                     true => &mut cluster,
                     false => &mut others,
@@ -86,7 +88,7 @@ impl QueryList {
         }
         let id = lookup.ids[position as usize];
         let keys: &[_] = match lookup.target {
-            LookupTarget::Record => &[(Id, id)],
+            LookupTarget::Record | LookupTarget::ReleasedRecord => &[(Id, id)],
             LookupTarget::LastCommit => &[(Commit, id), (UnknownParent, page_id)],
             LookupTarget::Settlements(..) => {
                 &[(Commit, id), (Refusal, id), (UnknownParent, page_id)]
@@ -94,6 +96,17 @@ impl QueryList {
         };
         let hashes = keys.iter().map(|&(key, id)| IdHash::from_settlement_key(key, id));
         self.queries.extend(hashes.map(|hash| Query { hash, ..query }));
+        if matches!(lookup.target, LookupTarget::ReleasedRecord) {
+            // A later release may have indexed the pages of the earlier one.
+            let hash = IdHash::from_released_id(id);
+            let (page_hash, start) = (hash.to_page_hash(), self.queries.len() - 1 - keys.len());
+            self.queries.extend_from_within(start..);
+            self.queries[start..][..1 + keys.len()]
+                .iter_mut()
+                .for_each(|it| it.page_hash = page_hash);
+            self.queries.push(Query { key: id.0, hash, page_hash, position });
+            self.bounds.include_key(id.0);
+        }
     }
 
     /// Returns whether all queries are of one ID, or of one family.

@@ -19,10 +19,18 @@ pub struct Lookup<'a> {
 pub enum LookupTarget<'a> {
     /// The record with that ID.
     Record,
+    /// Like `Record`, but also under the key that releases up to 0.4.0 gave an ID of a settlement's form.
+    ReleasedRecord,
     /// The newest committed settlement of that parent.
     LastCommit,
     /// A range of the settlements of that parent that the scope, if there is one, may read.
     Settlements(SettlementRange, Option<&'a Scope>),
+}
+
+impl LookupTarget<'_> {
+    pub(super) fn is_record(self) -> bool {
+        matches!(self, Self::Record | Self::ReleasedRecord)
+    }
 }
 
 impl<'a, T: AsRef<[PaymentId]> + ?Sized> From<&'a T> for Lookup<'a> {
@@ -35,7 +43,7 @@ impl<'a> Lookup<'a> {
     /// Returns, for each ID, one whose hash selects the pages to search.
     pub(super) fn list_page_ids(self) -> Cow<'a, [PaymentId]> {
         match self.target {
-            LookupTarget::Record => self.ids.into(),
+            LookupTarget::Record | LookupTarget::ReleasedRecord => self.ids.into(),
             _ => self.ids.iter().map(|id| id.derive_family_id()).collect(),
         }
     }
@@ -50,7 +58,9 @@ impl SettlementHits {
     pub fn add_record(&mut self, target: LookupTarget, position: u32, record: StoredOperation) {
         let key = SettlementPosition::from_record(&record);
         let is_selected = match target {
-            LookupTarget::Record => unreachable!("the lookup has no parents"),
+            LookupTarget::Record | LookupTarget::ReleasedRecord => {
+                unreachable!("the lookup has no parents")
+            }
             LookupTarget::LastCommit => record.outcome.get_refusal().is_none(),
             LookupTarget::Settlements(range, scope) => {
                 Some(key) > range.cursor
@@ -82,7 +92,7 @@ impl SettlementHits {
         let records = self.0.get(&position);
         let hit_block = records.and_then(BTreeMap::last_key_value).map(|(key, _)| key.block);
         match target {
-            LookupTarget::Record => true,
+            LookupTarget::Record | LookupTarget::ReleasedRecord => true,
             LookupTarget::LastCommit => Some(last_block) > hit_block,
             LookupTarget::Settlements(range, _) => {
                 let has_room = records.map_or(0, BTreeMap::len) < range.limit as usize;

@@ -4,7 +4,7 @@
 //! their cache misses and disk reads overlap.
 
 use mergeledger_protocol::client::{Answer, BlockSelector, Query};
-use mergeledger_storage::ShardStore;
+use mergeledger_storage::{Lookup, LookupTarget, ShardStore};
 use mergeledger_types::{BlockNumber, PaymentId};
 
 use super::PendingQuery;
@@ -17,8 +17,9 @@ pub(super) fn answer_new_lookups(
     block: BlockNumber,
 ) -> Vec<Option<Answer>> {
     let ids = Vec::from_iter(queries.iter().filter_map(find_new_lookup_ids)).concat();
+    let lookup = Lookup { ids: &ids, target: LookupTarget::ReleasedRecord };
     let search =
-        (!ids.is_empty()).then(|| store.find_local_operations(&ids, BlockNumber(1)..=block));
+        (!ids.is_empty()).then(|| store.find_local_operations(lookup, BlockNumber(1)..=block));
     let Some(Ok(lookup)) = search else { return vec![None; queries.len()] };
     store.record_lookup_hits(&lookup.stored);
     let (mut hits, mut end) = (lookup.stored.into_iter().peekable(), 0);

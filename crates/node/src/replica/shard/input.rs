@@ -8,7 +8,7 @@ use mergeledger_protocol::batch::{decode_batches_with, decode_stored_batches};
 use mergeledger_protocol::cut::{Cut, StreamRange};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::rules::RulesVersion;
-use mergeledger_storage::{LogReader, ShardStore};
+use mergeledger_storage::{LogReader, Lookup, LookupTarget, ShardStore};
 use mergeledger_types::{Actors, AssetId, BlockNumber, OperationTable, ShardId, StoredOperation};
 
 use super::ShardError;
@@ -83,7 +83,12 @@ impl CutSource {
         if let Some(alter_operations) = fault {
             alter_operations(&mut operations);
         }
-        let stored = find_stored_operations(store, &operations, unchecked, last_stored_block)?;
+        let target = match rules_version < RulesVersion::WALLET {
+            true => LookupTarget::ReleasedRecord,
+            false => LookupTarget::Record,
+        };
+        let stored =
+            find_stored_operations(store, &operations, unchecked, target, last_stored_block)?;
         let input = BlockInput {
             actors,
             block,
@@ -134,12 +139,14 @@ fn find_stored_operations(
     store: &ShardStore,
     operations: &OperationTable,
     unchecked: UncheckedIndices,
+    target: LookupTarget,
     last_block: BlockNumber,
 ) -> Result<Vec<(u32, StoredOperation)>, ShardError> {
     let mut stored = Vec::new();
     for (first_block, indices) in unchecked {
         let ids = Vec::from_iter(indices.iter().map(|&it| operations.get_rows()[it as usize].id));
-        let hits = store.find_operations_in_range(&ids, first_block..=last_block)?;
+        let hits = store
+            .find_operations_in_range(Lookup { ids: &ids, target }, first_block..=last_block)?;
         stored.extend(hits.into_iter().map(|(position, hit)| (indices[position as usize], hit)));
     }
     stored.sort_by_key(|hit| hit.0);

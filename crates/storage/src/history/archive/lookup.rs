@@ -126,7 +126,7 @@ impl ArchiveSearch {
             probes.reverse();
         }
         for probe in probes {
-            if !matches!(target, LookupTarget::Record)
+            if !target.is_record()
                 && list_positions([(&probe, probe.entry.blocks)], &resolver).is_empty()
             {
                 continue;
