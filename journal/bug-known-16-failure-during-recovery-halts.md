@@ -27,4 +27,5 @@ would be safe, and was not tried: the wait would still grow with the downtime.
 
 **Script.** be566a7 halted for 14.6 s. One run with the fix had a gap of 0.3 s, but shows nothing: node 3 had almost caught up when the script killed node 2.
 
-**Test.** [`test_failure_during_a_recovery_does_not_halt_commits`](../tests/system/test_overload.py) is an intermittent expected failure, and requires that commits resume.
+**Tests.** The expected failure `known_bug_failure_during_a_recovery_does_not_halt_commits` is a simulation, because on real processes the catch-up sometimes ends before the failure.
+There, `test_commits_resume_after_a_failure_during_a_recovery` requires that commits resume.

@@ -9,4 +9,4 @@ The longest gap between commits was 1.5 to 2.5 s, and the bound is 2 s. Memory s
 
 **Likely cause,** not traced in a failing run. A client that changes nodes brings an initial credit, which on these links is several periods of cost. Its entries then delay the rounds.
 
-**Test.** That test is an intermittent expected failure for gaps below 4 s. A longer gap, or any other violation, fails it.
+**Test.** That test is a strict expected failure. The gap alone would pass by chance, so it also requires 90% of the links' capacity. A gap over 4 s, or any other violation, fails the run.

@@ -2,7 +2,6 @@
 
 import dataclasses
 import os
-import re
 from concurrent.futures import Future
 
 import pytest
@@ -57,9 +56,6 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool:
     pyfuncitem.user_properties.append(("result", result))
     print(result.output)
     if result.outcome is Outcome.BUG_DETECTED:
-        marker = pyfuncitem.get_closest_marker("intermittent_bug")
-        if marker and re.search(marker.kwargs["match"], result.message):
-            pytest.xfail(marker.args[0])
         raise BugDetectedError(result.message)
     if result.outcome is Outcome.HARNESS_ERROR:
         raise HarnessError(result.message)

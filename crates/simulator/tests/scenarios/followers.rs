@@ -339,3 +339,30 @@ fn slow_leader_beside_a_follower_keeps_the_outage_latency_after_any_pause() {
 fn known_bug_slow_leader_beside_a_follower_keeps_the_outage_latency_after_a_long_pause() {
     check_slow_leader_beside_follower(5, 5000, &[600, 800, 1100, 1600, 3000, 5000]);
 }
+
+/// known-16. Node 3 votes in the sequencer again, but needs over 10 s for the blocks that it missed.
+#[test]
+#[should_panic(expected = "a payment waited for the recovery")]
+fn known_bug_failure_during_a_recovery_does_not_halt_commits() {
+    run_scenario(3, |ledger| {
+        let [failing_node, recovering_node] = [NodeId(2), NodeId(3)];
+        ledger.cluster.apply_to_node(recovering_node, NodeAction::Kill);
+        ledger.run_load(Duration::from_secs(30));
+        let set_delay =
+            |seconds| NodeAction::SetLaneDelay(Lane::Recovery, Duration::from_secs(seconds));
+        ledger.cluster.apply_to_node(recovering_node, NodeAction::Start);
+        ledger.cluster.apply_to_node(recovering_node, set_delay(20));
+        ledger.run_load(Duration::from_secs(3));
+        ledger.cluster.apply_to_node(failing_node, NodeAction::Kill);
+        let (first_call, first_cut) =
+            (ledger.cluster.get_calls().len(), ledger.cluster.get_last_cut_block());
+        ledger.run_load(Duration::from_secs(10));
+        assert!(ledger.cluster.get_last_cut_block() > first_cut, "the sequencer has no quorum");
+        ledger.cluster.apply_to_node(recovering_node, set_delay(0));
+        let latency = ledger.measure_max_latency(first_call);
+        assert!(
+            latency <= Duration::from_secs(3),
+            "a payment waited for the recovery: {latency:?}"
+        );
+    });
+}
