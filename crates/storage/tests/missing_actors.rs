@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use mergeledger_storage::{
-    ArchiveTask, MemoryDisk, MemoryObjectStore, ShardStore, SnapshotProgress, SnapshotReceiver,
-    Store,
+    ArchiveTask, HistoryObject, HistoryObjectId, MemoryDisk, MemoryObjectStore, ShardStore,
+    SnapshotProgress, SnapshotReceiver, Store,
 };
 use mergeledger_types::*;
 
@@ -36,6 +36,17 @@ fn create_replica(last_block: u64, actor: u32) -> (Store, ShardStore) {
     (store, history)
 }
 
+fn create_archive_task() -> ArchiveTask {
+    ArchiveTask {
+        lineage: Lineage(5),
+        base: Default::default(),
+        proposed: None,
+        may_rewrite_object: false,
+        watermark: BlockNumber(3),
+        object_bytes: u64::MAX,
+    }
+}
+
 #[test]
 fn snapshot_continues_a_history_that_differs_only_in_missing_actors() {
     for (source_actor, actor, is_equivalent) in CASES {
@@ -59,19 +70,28 @@ fn snapshot_continues_a_history_that_differs_only_in_missing_actors() {
 fn replica_confirms_an_object_that_differs_only_in_missing_actors() {
     for (writer_actor, actor, is_equivalent) in CASES {
         let archive = MemoryObjectStore::default();
-        let task = ArchiveTask {
-            lineage: Lineage(5),
-            base: Default::default(),
-            proposed: None,
-            may_rewrite_object: false,
-            watermark: BlockNumber(3),
-            object_bytes: u64::MAX,
-        };
+        let task = create_archive_task();
         let step = create_replica(3, writer_actor).1.advance_archive(&archive, task).unwrap();
         let proposed = step.map(|step| step.position);
         let result =
             create_replica(3, actor).1.advance_archive(&archive, ArchiveTask { proposed, ..task });
         let confirmed = result.ok().flatten().map(|step| step.position);
         assert_eq!(confirmed, proposed.filter(|_| is_equivalent));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the object lacks an actor")]
+fn known_bug_replica_adds_its_actors_to_an_object_that_lacks_them() {
+    let (archive, task) = (MemoryObjectStore::default(), create_archive_task());
+    let step = create_replica(3, 0).1.advance_archive(&archive, task).unwrap();
+    let task =
+        ArchiveTask { proposed: step.map(|it| it.position), may_rewrite_object: true, ..task };
+    create_replica(3, 1).1.advance_archive(&archive, task).unwrap();
+    let id = HistoryObjectId { lineage: task.lineage, shard: SHARD, first_block: BlockNumber(1) };
+    let object = HistoryObject::read(&archive, id).unwrap();
+    for decided in object.into_blocks(id, BlockNumber(1)..=task.watermark).map(Result::unwrap) {
+        let has_actors = decided.iter_records().all(|record| record.actor != ActorId::NONE);
+        assert!(has_actors, "the object lacks an actor in block {}", decided.block);
     }
 }

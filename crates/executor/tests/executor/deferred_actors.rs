@@ -19,7 +19,6 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Each capture takes the whole hold for a missing payee, so a block refuses one and defers the others.
     fn new() -> Self {
         let mut row = Row::with_balances(1, &[2000]);
         let hold = Hold::new(AccountId(0), 600, ASSET, Expiry::AfterSeconds(60));
@@ -27,10 +26,7 @@ impl Fixture {
         row.actor = ActorId(3);
         let actors = row.build_inputs(&[]).remove(0).actors;
         let inputs = [(2, 0..5), (3, 5..7)].map(|(actor, keys)| {
-            let create_action =
-                |key| SettlementAction::create_capture(AccountId(9 + key as u64), None);
-            let create_capture = |key| Settlement::new(HOLD, PaymentId(key), create_action(key));
-            let captures = Vec::from_iter(keys.map(|key| create_capture(key).into_operation()));
+            let captures = create_captures(keys);
             row.actor = ActorId(actor);
             let input = row.build_inputs(&captures).remove(0).operations;
             row.execute_block(&captures);
@@ -44,15 +40,8 @@ impl Fixture {
         self.row.ledgers[0].compute_digest()
     }
 
-    /// Opens the checkpoint as release 0.5.0 would have written it.
     fn open_released_checkpoint(&self) -> ShardLedger {
-        let mut bytes = self.row.ledgers[0].encode_checkpoint();
-        let offset = bytes.windows(5).position(|it| it == DEFERRED_ACTORS).unwrap();
-        bytes.drain(offset..offset + 5);
-        bytes[0] &= !(1 << 5);
-        let ledger = decode_checkpoint(&bytes);
-        assert!(ledger.has_lost_actors() && ledger.compute_digest() != self.get_digest());
-        ledger
+        open_released_checkpoint(&self.row.ledgers[0], &DEFERRED_ACTORS)
     }
 
     fn find_input(&self, block: BlockNumber) -> Option<OperationTable> {
@@ -63,6 +52,26 @@ impl Fixture {
         assert!(!ledger.has_lost_actors());
         assert_eq!(ledger.encode_checkpoint(), self.row.ledgers[0].encode_checkpoint());
     }
+}
+
+/// Each capture takes the whole hold for a missing payee, so a block refuses one and defers the others.
+fn create_captures(keys: std::ops::Range<u64>) -> Vec<Operation> {
+    let create_capture = |key: u64| {
+        let action = SettlementAction::create_capture(AccountId(9 + key), None);
+        Settlement::new(HOLD, PaymentId(key.into()), action).into_operation()
+    };
+    keys.map(create_capture).collect()
+}
+
+/// Opens the checkpoint of `ledger` as release 0.5.0 would have written it, without `deferred_actors`.
+fn open_released_checkpoint(ledger: &ShardLedger, deferred_actors: &[u8]) -> ShardLedger {
+    let (mut bytes, length) = (ledger.encode_checkpoint(), deferred_actors.len());
+    let offset = bytes.windows(length).position(|it| it == deferred_actors).unwrap();
+    bytes.drain(offset..offset + length);
+    bytes[0] &= !(1 << 5);
+    let opened = decode_checkpoint(&bytes);
+    assert!(opened.has_lost_actors() && opened.compute_digest() != ledger.compute_digest());
+    opened
 }
 
 fn decode_checkpoint(bytes: &[u8]) -> ShardLedger {
@@ -124,4 +133,21 @@ fn state_that_no_actors_make_equal_executes_no_block() {
     );
     fixture.row.ledgers[0] = ledger;
     fixture.row.execute_block(&[]);
+}
+
+/// Without the log, 31 payments of three actors have too many combinations.
+#[test]
+#[should_panic(expected = "the search has failed")]
+fn known_bug_committed_digest_determines_the_actors_of_many_payments() {
+    let mut fixture = Fixture::new();
+    for (actor, keys) in [(3, 10..24), (4, 24..38)] {
+        fixture.row.actor = ActorId(actor);
+        fixture.row.execute_block(&create_captures(keys));
+    }
+    let ledger = &fixture.row.ledgers[0];
+    let actors = [[2].as_slice(), &[3; 16], &[4; 14]].concat();
+    let mut ledger = open_released_checkpoint(ledger, &actors);
+    let actors = fixture.row.build_inputs(&[]).remove(0).actors;
+    ledger.recover_actors_from_digest(&actors, fixture.get_digest());
+    assert!(!ledger.has_lost_actors(), "the search has failed");
 }
