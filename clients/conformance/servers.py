@@ -17,11 +17,11 @@ def run_command(*arguments):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
-def send_request(url, method, path, body, authorization):
+def send_request(url, method, path, body, headers):
     with contextlib.closing(
         http.client.HTTPConnection(url.removeprefix("http://"), timeout=60)
     ) as connection:
-        connection.request(method, path, body, {"Authorization": authorization})
+        connection.request(method, path, body, headers)
         response = connection.getresponse()
         return response.status, response.read()
 
@@ -67,8 +67,9 @@ class Cluster:
 
     def call_api(self, path, fields=None):
         method, body = ("POST", json.dumps(fields)) if fields else ("GET", None)
+        headers = {"Authorization": f"Bearer {self.token}"}
         for _ in range(20):
-            status, data = send_request(self.urls[0], method, path, body, f"Bearer {self.token}")
+            status, data = send_request(self.urls[0], method, path, body, headers)
             if status != 503:
                 break
             time.sleep(1)
@@ -112,10 +113,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def forward_request(self):
         """As a fault, this loses the reply."""
-        authorization = self.headers["Authorization"]
-        return send_request(
-            self.server.target_url, self.command, self.path, self.body, authorization
-        )
+        names = [name for name in ("Authorization", "Idempotency-Key") if name in self.headers]
+        headers = {name: self.headers[name] for name in names}
+        return send_request(self.server.target_url, self.command, self.path, self.body, headers)
 
     def send_reply(self, status, data, headers=None):
         self.send_response(status)

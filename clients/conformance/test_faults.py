@@ -100,7 +100,7 @@ def test_result_of_another_operation_is_not_reported(start_driver, start_proxy, 
     reply = b'{"results": [{"id": "other", "status": "committed", "block": 1}]}'
     driver = start_driver([start_proxy([lambda handler: handler.send_reply(200, reply)]).url])
     result = driver.submit_operation(create_transfer(accounts, 10**9))
-    assert result.get("reason") == "insufficient_funds" or result == {"error": "wrong_result"}
+    assert result.get("reason") == "insufficient_funds"
 
 
 def test_silent_gateway_is_bypassed(cluster, start_driver, start_proxy, accounts):

@@ -70,16 +70,24 @@ func (b *batcher[Item, Value]) sendBatch(current *batch[Item, Value], delay time
 
 // awaitValue returns ctx.Err() once ctx ends. The batch continues for its other calls.
 func (c *call[Item, Value]) awaitValue(ctx context.Context) (value Value, err error) {
+	if !c.awaitCompletion(ctx) {
+		return value, ctx.Err()
+	}
+	return c.value, c.err
+}
+
+// awaitCompletion reports false if ctx ends before value or err is set.
+func (c *call[Item, Value]) awaitCompletion(ctx context.Context) bool {
 	select {
 	case <-c.done:
 	case <-ctx.Done():
 		select {
 		case <-c.done:
 		default:
-			return value, ctx.Err()
+			return false
 		}
 	}
-	return c.value, c.err
+	return true
 }
 
 // bisectAfterError runs handleHalf concurrently on both halves of calls if one row can have caused

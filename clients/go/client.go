@@ -73,15 +73,16 @@ func (c *Client) observeBlock(block Block) {
 
 // Submit submits one operation. Concurrent calls share a request, but not each other's errors.
 //
-// An error, such as a role that is too low, means that this call has stored nothing. If ctx ends
-// during the call, the status is [Unknown] and the error is nil.
+// An error, such as a role that is too low or a ctx that has already ended, means that this call has
+// stored nothing. Its result has an empty Status, because an earlier call with the same ID may still
+// commit. If ctx ends during the call, the status is [Unknown] and the error is nil.
 func (c *Client) Submit(ctx context.Context, operation Operation) (Result, error) {
 	return awaitResult(ctx, c.startSubmission(ctx, operation))
 }
 
 // SubmitBatch is [Client.Submit] for any number of operations, which are unordered. It always
 // returns one result for each. The error is that of the first operation that has one, and all such
-// operations are [Invalid].
+// operations have an empty Status.
 func (c *Client) SubmitBatch(ctx context.Context, operations []Operation) (results []Result, firstError error) {
 	calls := make([]*call[row, Result], len(operations))
 	for index, operation := range operations {
@@ -96,20 +97,24 @@ func (c *Client) SubmitBatch(ctx context.Context, operations []Operation) (resul
 
 func (c *Client) startSubmission(ctx context.Context, operation Operation) *call[row, Result] {
 	encoded, err := encodeRow(operation)
-	if err = cmp.Or(ctx.Err(), err); err != nil {
-		done := make(chan struct{})
-		close(done)
-		return &call[row, Result]{value: encoded.createResult(Invalid, err), err: ctx.Err(), done: done}
+	if err == nil && ctx.Err() == nil {
+		return c.writes.addItem(encoded)
 	}
-	return c.writes.addItem(encoded)
+	unsent := &call[row, Result]{err: ctx.Err(), done: make(chan struct{})}
+	close(unsent.done)
+	if unsent.err != nil {
+		unsent.value = encoded.createResult(noStatus, unsent.err)
+	} else {
+		unsent.value = encoded.createResult(Invalid, err)
+	}
+	return unsent
 }
 
 func awaitResult(ctx context.Context, call *call[row, Result]) (Result, error) {
-	result, err := call.awaitValue(ctx)
-	if result.Status == "" {
-		return call.item.createResult(Unknown, err), nil
+	if !call.awaitCompletion(ctx) {
+		return call.item.createResult(Unknown, ctx.Err()), nil
 	}
-	return result, err
+	return call.value, call.err
 }
 
 func (c *Client) submitMerged(calls []*call[row, Result]) {
@@ -134,7 +139,7 @@ func (c *Client) submitPending(ctx context.Context, pending []*call[row, Result]
 			if r.mayApply || errors.Is(err, ErrUnavailable) {
 				call.value = call.item.createResult(Unknown, err)
 			} else {
-				call.value, call.err = call.item.createResult(Invalid, err), err
+				call.value, call.err = call.item.createResult(noStatus, err), err
 			}
 		}
 		return
@@ -176,8 +181,10 @@ func decodeResults(body []byte, calls []*call[row, Result]) ([]Result, error) {
 	for index, call := range calls {
 		result, expected := &reply.Results[index], call.item
 		if result.Status == Invalid {
-			result.ID, result.Key = expected.id, expected.key
-		} else if result.Status == "" || result.ID != expected.id || result.Key != expected.key {
+			// The gateway omits an ID or key that it cannot parse.
+			result.ID, result.Key = cmp.Or(result.ID, expected.id), cmp.Or(result.Key, expected.key)
+		}
+		if result.Status == noStatus || result.ID != expected.id || result.Key != expected.key {
 			return nil, fmt.Errorf("the result for %q answers the operation %q", result.ID+result.Key, expected.id+expected.key)
 		}
 	}

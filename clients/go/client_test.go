@@ -39,14 +39,18 @@ func TestContextThatEndsDuringSubmitGivesUnknown(t *testing.T) {
 	if result, err := client.Submit(ctx, Cancel{ID: "a"}); result.ID != "a" || result.Status != Unknown || err != nil {
 		t.Fatalf("got %+v and %v, expected Unknown and no error", result, err)
 	}
+	// The first call is still in flight, so the repeat must not state that the ID is unused.
+	if result, err := client.Submit(ctx, Cancel{ID: "a"}); result.ID != "a" || result.Status != "" || err == nil {
+		t.Fatalf("the repeat got %+v and %v, expected no status and an error", result, err)
+	}
 }
 
 func TestEndedContextSendsNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	client := createClient(t, func() { t.Error("the server got a request") })
-	if result, err := client.Submit(ctx, Cancel{ID: "a"}); result.Status != Invalid || !errors.Is(err, context.Canceled) {
-		t.Fatalf("got %+v and %v, expected Invalid and context.Canceled", result, err)
+	if result, err := client.Submit(ctx, Cancel{ID: "a"}); result.Status != "" || !errors.Is(err, context.Canceled) {
+		t.Fatalf("got %+v and %v, expected no status and context.Canceled", result, err)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	Invalid Status = "invalid"
 	// Unknown means that the operation may still commit. Resend it unchanged, or cancel its ID.
 	Unknown Status = "unknown"
+	// noStatus accompanies an error, which says nothing about other calls with the same ID.
+	noStatus Status = ""
 )
 
 // ErrUnavailable is wrapped by the error of a read that no gateway answered before the timeout.

@@ -115,7 +115,7 @@ func (t *transport) sendRequest(ctx context.Context, r *request) error {
 			}
 			rejection.Status, err = response.StatusCode, rejection
 			// 408 and 429 have submitted nothing. 501 means that the cluster has no indexer.
-			if rejection.Status >= 500 && rejection.Status != http.StatusNotImplemented {
+			if rejection.Status < 300 || (rejection.Status >= 500 && rejection.Status != http.StatusNotImplemented) {
 				r.mayApply = true
 			} else if rejection.Status != http.StatusRequestTimeout && rejection.Status != http.StatusTooManyRequests {
 				return rejection
@@ -146,6 +146,9 @@ func (t *transport) sendAttempt(ctx context.Context, baseURL string, r *request)
 		return nil, nil, err
 	}
 	attempt.Header = http.Header{"Authorization": {t.authorization}, "Content-Type": {"application/json"}}
+	// With GetBody, RoundTrip resends a request after REFUSED_STREAM or GOAWAY without reporting it.
+	// HAProxy sends REFUSED_STREAM also for a request that it has forwarded.
+	attempt.GetBody = nil
 	var body []byte
 	response, err := t.roundTripper.RoundTrip(attempt)
 	if err == nil {

@@ -70,6 +70,9 @@ def call_method(
             operation = fields["operation"]
             class_name = operation.pop("type").title().replace("_", "")
             return client.submit(getattr(mergeledger, class_name)(**decode_fields(operation)))
+        case "refund_payment":
+            del fields["operation"]["type"]
+            return client.refund_payment(**decode_fields(fields["operation"]))
         case "get_account":
             return client.get_account(int(account), current=is_current)
         case "get_payment" | "list_settlements":

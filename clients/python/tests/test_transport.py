@@ -16,7 +16,8 @@ from unittest import mock
 
 import pytest
 
-from mergeledger import ApiError, CertificateError, Client, Leg, Mint, Transfer, Void
+from mergeledger import ApiError, CertificateError, Client, Leg, Mint, Transfer, Void, derive_uuid
+from mergeledger._blocking import BlockingBackend
 
 
 @contextlib.contextmanager
@@ -83,9 +84,10 @@ def test_token_is_stripped_and_never_quoted(cluster, accounts):
     assert "secret" not in str(raised.value)
 
 
-def test_result_of_another_operation_raises():
-    with run_server([create_commit_reply("b")]) as address, pytest.raises(ApiError, match="'b'"):
-        Client(f"http://{address}", "token").submit(Mint(1, 1, 1, id="a"))
+def test_result_of_another_operation_is_unknown():
+    with run_server([create_commit_reply("b"), REVOKED_REPLY]) as address:
+        result = Client(f"http://{address}", "token").submit(Mint(1, 1, 1, id="a"))
+    assert (result.id, result.status) == ("a", "unknown")
 
 
 @pytest.mark.parametrize("operation_id", [uuid.UUID(int=7), 5001])
@@ -99,7 +101,9 @@ def test_id_that_is_no_string_gets_its_result(operation_id):
 def test_reply_that_ends_at_any_byte_is_retried(status):
     reply = b"HTTP/1.1 %s\r\ncontent-length: 14\r\ndate: x\r\n\r\n" % status + b'{"code": "no"}'
     replies = [reply[:length] for length in range(len(reply))]
-    replies.append((201, {}, {"id": "a", "status": "committed", "block": 1}))
+    replies.append(
+        (201, {}, {"id": "a", "key": derive_uuid("key"), "status": "committed", "block": 1})
+    )
     with run_server(replies) as address, mock.patch("time.sleep"):
         result = Client(f"http://{address}", "token").refund_payment("payment", key="key")
     assert (result.status, replies) == ("committed", [])
@@ -164,6 +168,16 @@ def test_batch_is_split_after_413_unless_it_has_one_operation():
         assert [result.status for result in results] == ["committed"] * 2
         with pytest.raises(ApiError, match="413"):
             client.submit(Mint(1, 1, 1))
+
+
+def test_lookup_of_long_ids_stays_within_the_default_body_limit_of_nginx(client):
+    ids = [f"{number}{'ü' * 120}" for number in range(3000)]
+    send_attempt = BlockingBackend.send_attempt
+    with mock.patch.object(
+        BlockingBackend, "send_attempt", autospec=True, side_effect=send_attempt
+    ) as spy:
+        assert client.get_payments(ids) == [None] * len(ids)
+    assert max(len(call.args[2]) for call in spy.call_args_list) < 1 << 20
 
 
 def test_revocation_between_attempts_keeps_the_results_of_a_batch():

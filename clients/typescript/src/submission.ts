@@ -70,7 +70,9 @@ function checkResults(results: Result[], calls: Call<Row, Result>[]): void {
     throw new Error(`${results.length} results answer ${calls.length} operations`);
   results.forEach(({ id, key, status }, index) => {
     const row = calls[index].item;
-    if (status !== "invalid" && (id !== row.id || key !== row.key)) {
+    // The gateway omits an ID or key that it cannot parse.
+    if (status === "invalid") [id, key] = [id ?? row.id, key ?? row.key];
+    if (!status || id !== row.id || key !== row.key) {
       throw new Error(`the result for ${id ?? key} answers the operation ${row.id ?? row.key}`);
     }
   });

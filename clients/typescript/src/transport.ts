@@ -95,7 +95,8 @@ export class Transport {
           throw new CertificateError(`${failure}; check ca`);
         if (error instanceof ApiError) {
           // 408 and 429 have submitted nothing. 501 means that the cluster has no indexer.
-          if (error.status >= 500 && error.status !== 501) request.mayApply = true;
+          if (error.status < 300 || (error.status >= 500 && error.status !== 501))
+            request.mayApply = true;
           else if (error.status !== 408 && error.status !== 429) throw error;
         } else {
           request.mayApply ||= !(error instanceof ConnectError);

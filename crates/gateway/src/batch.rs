@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use mergeledger_client::SubmitResult;
-use mergeledger_schema::FieldError;
 use mergeledger_schema::request::{Envelope, ValidOperation};
 use mergeledger_schema::response::ResultResponse;
+use mergeledger_schema::{FieldError, OperationId};
 use mergeledger_types::{Body, Operation, OperationTable, PaymentId, Scope};
 use utoipa::ToSchema;
 
@@ -132,7 +132,11 @@ fn parse_operations(
                 scope.check_caller_operation(&operation).map_err(|denial| {
                     create_denial_problem(&format!("operations[{index}]"), denial)
                 })?;
-                if let Entry::Settlement { .. } = entry {
+                if let Entry::Submitted { id } = &entry {
+                    OperationId::check_own_id(id, &scope.namespace).map_err(|message| {
+                        Problem::from_ledger_wide_id(&format!("operations[{index}]"), &message)
+                    })?;
+                } else {
                     memory.reserve_bytes(SETTLEMENT_BYTES)?;
                 }
                 let leg_count = operations.get_max_leg_count();

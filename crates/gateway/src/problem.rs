@@ -81,6 +81,11 @@ impl Problem {
         self
     }
 
+    /// `message` is from `OperationId::check_own_id`. The status 400 would state that the ID is unused.
+    pub fn from_ledger_wide_id(subject: &str, message: &str) -> Self {
+        Self::new(StatusCode::FORBIDDEN, "forbidden", format!("{subject} {message}"))
+    }
+
     pub fn with_field(mut self, field: Option<String>) -> Self {
         self.0.field = field;
         self

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use mergeledger_types::{AccountId, PaymentId};
+use mergeledger_types::{AccountId, Namespace, PaymentId};
 use uuid::{Uuid, fmt::Hyphenated, uuid};
 
 use crate::parse_integer;
@@ -34,13 +34,27 @@ impl OperationId {
 }
 
 impl OperationId {
-    /// Returns the ledger-wide ID of a settlement's parent. In a namespace, `ledger:UUID` spells one.
+    /// Returns the ledger-wide ID of a parent, or of the target of a lookup. In a namespace, `ledger:UUID` spells one.
     pub fn resolve_parent_id(&self, client: &mergeledger_client::Client) -> PaymentId {
-        let text =
-            self.text.strip_prefix("ledger:").filter(|_| !client.get_scope().namespace.is_global());
-        text.and_then(|text| text.parse().ok())
-            .unwrap_or_else(|| client.get_scope().namespace.derive_ledger_id(self.id))
+        let namespace = &client.get_scope().namespace;
+        parse_ledger_id(&self.text, namespace)
+            .unwrap_or_else(|| namespace.derive_ledger_id(self.id))
     }
+
+    /// Rejects `ledger:UUID` as the ID of a submission, because it names another operation in reads.
+    pub fn check_own_id(text: &str, namespace: &Namespace) -> Result<(), String> {
+        let Some(ledger_id) = parse_ledger_id(text, namespace) else { return Ok(()) };
+        Err(format!(
+            "has the ID {text}, but a namespace can only look up or settle a ledger-wide ID, so this \
+             says nothing about the outcome of {ledger_id}. To repeat or cancel an own operation that \
+             release 0.5.0 accepted with this text, use the ID {}",
+            Self::derive_payment_id(text)?
+        ))
+    }
+}
+
+fn parse_ledger_id(text: &str, namespace: &Namespace) -> Option<PaymentId> {
+    text.strip_prefix("ledger:").filter(|_| !namespace.is_global())?.parse().ok()
 }
 
 impl FromStr for OperationId {

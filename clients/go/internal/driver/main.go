@@ -68,7 +68,12 @@ func runCommand(client *mergeledger.Client, c command) (any, error) {
 	case "generate_id":
 		return mergeledger.GenerateID(), nil
 	case "submit":
-		return client.Submit(ctx, decodeOperation(c.Operation))
+		result, err := client.Submit(ctx, decodeOperation(c.Operation))
+		// Callers check the status, so the suite must see one that accompanies an error.
+		if result.Status != "" {
+			return result, nil
+		}
+		return nil, err
 	case "get_account":
 		return client.GetAccount(ctx, c.Account)
 	case "get_payment":

@@ -2,7 +2,15 @@
 
 import json
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from dataclasses import replace
 from datetime import datetime
 from functools import partial
@@ -46,8 +54,8 @@ from mergeledger.results import (
 _MAX_URL_ID_COUNT = 100
 """More account IDs could exceed a proxy's limit on the request line."""
 _MAX_LOOKUP_ID_COUNT = 10_000
-_NON_FINAL_STATUSES = (401, 403, 404)
-"""The rejections that another attempt of the same request may have passed, or may still pass."""
+_MAX_LOOKUP_BYTES = 1_000_000
+"""By default, nginx rejects a body over 1 MiB."""
 
 
 class ClientCore:
@@ -197,14 +205,13 @@ class ClientCore:
 
         `None` is not a refusal: the operation may still commit.
         """
-        derive_uuid(payment_id)  # An invalid ID must raise here, and not in the shared batch.
+        _check_payment_id(payment_id)  # An invalid ID must raise here, and not in the shared batch.
         return await self._merge_lookup(payment_id)
 
     async def get_payments(self, payment_ids: Sequence[str]) -> list[Payment | None]:
-        """Like `get_payment` for any number of IDs, in one request per 10,000."""
-        uuids, found = list(map(derive_uuid, payment_ids)), {}
-        for start in range(0, len(uuids), _MAX_LOOKUP_ID_COUNT):
-            ids = uuids[start : start + _MAX_LOOKUP_ID_COUNT]
+        """Like `get_payment` for any number of IDs, in requests of up to 10,000."""
+        found = {}
+        for ids in _split_lookup_ids(payment_ids):
             reply = await self._look_up_ids("payments", ids, current=True)
             for fields in reply["payments"]:
                 found[fields["id"]] = fields
@@ -212,8 +219,8 @@ class ClientCore:
             max((fields["block"] for fields in found.values()), default=0)
         )
         return [
-            _decode_payment(found[uuid], payment_id) if uuid in found else None
-            for payment_id, uuid in zip(payment_ids, uuids, strict=True)
+            Payment.decode_json({**found[payment_id]}) if payment_id in found else None
+            for payment_id in payment_ids
         ]
 
     async def read_feed(
@@ -317,23 +324,26 @@ class ClientCore:
             return SettlementResult("", "invalid", field="key", message="key must not be empty")
         for name in ("type", "key", "hold_id", "payment_id"):
             body.pop(name, None)
-        attempts = AttemptHistory()
+        attempts, key_uuid = AttemptHistory(), derive_uuid(key)
         try:
             reply = await self._transport.send_request(
                 f"/v1/payments/{derive_uuid(payment_id)}/{settlement.type}s",
                 json.dumps(body).encode(),
                 time.monotonic() + self._timeout,
                 attempts=attempts,
-                idempotency_key=derive_uuid(key),
+                idempotency_key=key_uuid,
+                check_reply=partial(_check_commit, key_uuid),
             )
         except UnavailableError as error:
             return SettlementResult("", "unknown", message=str(error), key=key)
         except ApiError as error:
-            if attempts.may_apply and error.status in _NON_FINAL_STATUSES:
+            is_refusal = error.status == 422 and "code" in error.fields
+            # Only these two answers hold for every attempt of the request.
+            is_final = is_refusal or error.code == "invalid_request"
+            if attempts.may_apply and not is_final:
                 message = f"an earlier attempt may still apply; last failure: {error}"
                 return SettlementResult("", "unknown", message=message, key=key)
-            is_refusal = error.status == 422 and "code" in error.fields
-            if not is_refusal and error.code not in ("invalid_request", "payment_not_found"):
+            if not is_final and error.code != "payment_not_found":
                 raise
             status: Status = "refused" if error.status == 422 else "invalid"
             reply = {"id": "", **error.fields}
@@ -378,10 +388,29 @@ class ClientCore:
         return await self._transport.send_request(url, None, time.monotonic() + self._timeout)
 
 
-def _decode_payment(fields: dict[str, Any], payment_id: str) -> Payment:
-    """Echo the caller's `payment_id`, as the gateway does in a lookup by that text."""
-    uuid_field = {} if payment_id == fields["id"] else {"uuid": fields["id"]}
-    return Payment.decode_json({**uuid_field, **fields, "id": payment_id})
+def _check_payment_id(payment_id: str) -> None:
+    if not isinstance(payment_id, str):
+        raise TypeError(f"payment_id must be a string, got {type(payment_id).__name__}")
+
+
+def _split_lookup_ids(payment_ids: Iterable[str]) -> Iterator[list[str]]:
+    ids: list[str] = []
+    byte_count = 0
+    for payment_id in payment_ids:
+        _check_payment_id(payment_id)
+        id_bytes = len(json.dumps(payment_id)) + len(", ")
+        if ids and (len(ids) == _MAX_LOOKUP_ID_COUNT or byte_count + id_bytes > _MAX_LOOKUP_BYTES):
+            yield ids
+            ids, byte_count = [], 0
+        ids.append(payment_id)
+        byte_count += id_bytes
+    if ids:
+        yield ids
+
+
+def _check_commit(key_uuid: str, reply: dict[str, Any]) -> None:
+    if (actual := (reply.get("status"), reply.get("key"))) != ("committed", key_uuid):
+        raise ValueError(f"expected a commit of the key {key_uuid}, got {actual}")
 
 
 def _parse_account_id(account_id: int) -> int:

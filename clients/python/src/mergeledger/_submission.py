@@ -4,6 +4,7 @@ import bisect
 import itertools
 import json
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import orjson
@@ -52,6 +53,21 @@ def split_batches(rows: Iterable[Row], batch_size: int) -> Iterator[list[Row]]:
         yield batch
 
 
+def _check_results(rows: Sequence[Row], reply: dict[str, Any]) -> None:
+    results = reply.get("results")
+    if not isinstance(results, list) or len(results) != len(rows):
+        raise ValueError(f"expected {len(rows)} results")
+    for (expected_id, expected_key, _), fields in zip(rows, results, strict=True):
+        if not isinstance(fields, dict) or "status" not in fields:
+            raise ValueError("a result has no status")
+        actual, expected = (fields.get("id"), fields.get("key")), (expected_id, expected_key)
+        if fields["status"] == "invalid":
+            # The gateway omits an ID or key that it cannot parse.
+            actual = actual[0] or expected_id, actual[1] or expected_key
+        if actual != expected:
+            raise ValueError(f"the result for the ID and key {actual} answers {expected}")
+
+
 class Submitter:
     def __init__(self, transport: Transport, backend: Backend) -> None:
         self._transport, self._backend = transport, backend
@@ -70,9 +86,10 @@ class Submitter:
             sizes = itertools.accumulate([len(rows[index][2]) for index in pending])
             sent = pending[: bisect.bisect(list(sizes), self._max_request_bytes) or 1]
             body = b'{"operations":[' + b",".join([rows[index][2] for index in sent]) + b"]}"
+            check_reply = partial(_check_results, [rows[index] for index in sent])
             try:
                 reply = await self._transport.send_request(
-                    "/v1/operations", body, deadline, attempts=attempts
+                    "/v1/operations", body, deadline, attempts=attempts, check_reply=check_reply
                 )
                 outcomes |= self._decode_results(rows, sent, reply["results"], attempts)
             except LedgerError as error:
@@ -122,9 +139,6 @@ class Submitter:
         attempts: AttemptHistory,
     ) -> dict[int, Result]:
         """Return the results by index, without those of the rows that must be resent."""
-        if len(replies) != len(indices):
-            detail = f"{len(replies)} results answer {len(indices)} operations"
-            raise ApiError(200, "wrong_result", detail)
         results = {}
         for index, fields in zip(indices, replies, strict=True):
             row, status = rows[index], fields["status"]
@@ -134,9 +148,6 @@ class Submitter:
                 if attempts.may_apply and (reason := fields.get("reason")):
                     message = f"an earlier attempt may still apply; last failure: {reason}"
                     fields.update(status="unknown", message=message)
-            elif (actual := (fields["id"], fields.get("key"))) != (expected := row[:2]):
-                detail = f"the result for the ID and key {actual} answers the operation {expected}"
-                raise ApiError(200, "wrong_result", detail)
             if status != "unknown":
                 results[index] = Result.decode_json(fields)
         self._transport.observe_block(max([fields.get("block", 0) for fields in replies]))

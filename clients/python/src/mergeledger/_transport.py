@@ -3,7 +3,7 @@
 import ipaddress
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Self
 
@@ -67,10 +67,12 @@ class Transport:
         *,
         attempts: AttemptHistory | None = None,
         idempotency_key: str | None = None,
+        check_reply: Callable[[dict[str, Any]], None] = lambda _: None,
     ) -> dict[str, Any]:
         """Send a GET, or a POST of `body`, until a gateway answers or `deadline` passes.
 
         `wait_seconds` extends the timeout of each attempt, for long polling.
+        `check_reply` gets a successful reply. If it raises `ValueError`, the request is retried.
         This updates `attempts`, and the newest block from the field `block` of any reply.
         """
         attempts = attempts or AttemptHistory()
@@ -104,7 +106,12 @@ class Transport:
                     failure += ", in an incomplete reply"
                 elif not _is_transient(response.status):
                     self._url_index = url_index
-                    return self._decode_response(response)
+                    try:
+                        fields = self._decode_response(response)
+                        check_reply(fields)
+                        return fields
+                    except ValueError as error:
+                        failure += f", in a malformed reply: {error}"
                 attempts.may_apply |= response.status not in _UNSUBMITTED_STATUSES
                 retry_times[url_index] = time.monotonic() + _parse_retry_delay(response)
             # An error status may not be the gateway's fault, so it moves only this call.
@@ -121,6 +128,8 @@ class Transport:
         except ValueError:
             fields = None
         if not isinstance(fields, dict):
+            if response.status < 300:
+                raise ValueError(f"expected a JSON object, got {response.data[:200]!r}")
             raise ApiError(response.status, "not_json", repr(response.data[:200]))
         self.observe_block(fields.get("block") or 0)
         if response.status >= 300:

@@ -181,8 +181,11 @@ fn list_http_cases(new_account: u64) -> Vec<HttpCase> {
         ("GET /v1/accounts/3/entries", json!({})),
         ("GET /v1/accounts/3/balance", json!({})),
         ("GET /v1/payments?reference=987654321987", json!({})),
-        ("GET /v1/payments/0190163d-8694-739b-aea5-966c26f8ad91", json!({})),
-        ("POST /v1/payments/lookup", json!({"ids": ["0190163d-8694-739b-aea5-966c26f8ad91"]})),
+        ("GET /v1/payments/LEDGER0190163d-8694-739b-aea5-966c26f8ad91", json!({})),
+        (
+            "POST /v1/payments/lookup",
+            json!({"ids": ["LEDGER0190163d-8694-739b-aea5-966c26f8ad91"]}),
+        ),
         ("GET /v1/payments/LEDGER0190163d-8694-739b-aea5-966c26f8ad91/settlements", json!({})),
         ("GET /v1/feed", json!({})),
         ("GET /v1/audit-log", json!({})),
@@ -238,7 +241,8 @@ fn every_route_needs_exactly_its_actions_and_ranges() {
                     .route
                     .replace("PARENT", &format!("{prefix}{}", parent.unwrap_or_default()));
                 let route = route.replace("LEDGER", prefix);
-                let reply = http.send_request(&route, Some(&key), &case.body);
+                let body: Value = case.body.to_string().replace("LEDGER", prefix).parse().unwrap();
+                let reply = http.send_request(&route, Some(&key), &body);
                 let description = format!("{options}: {route} {}: {reply:?}", case.body);
                 let lacks_range = case.ranges.iter().any(|&required| Some(required) == range);
                 let actual = (reply.status, reply.body["code"].as_str().unwrap_or_default());
@@ -312,7 +316,7 @@ fn list_command_cases(number: u64) -> Vec<(String, &'static [Action], &'static [
         ("certificate issue --name new-NUMBER --role read", &[Admin], &[]),
         ("account get 3", &[Read], &[Range::Read]),
         ("account statement 3", &[Read], &[Range::Read]),
-        ("payment get 0190163d-8694-739b-aea5-966c26f8ad91 --json", &[Read], &[Range::Read]),
+        ("payment get LEDGER0190163d-8694-739b-aea5-966c26f8ad91 --json", &[Read], &[Range::Read]),
         ("export balances", &[Read], &[Range::Read]),
         ("export payments", &[Read], &[Range::Read]),
         ("audit-log", &[Read], &[Range::Read]),
@@ -346,6 +350,8 @@ fn every_command_needs_exactly_its_actions_and_ranges() {
             let rows = format!("id,from,to,amount,asset\nimported-{number},1,2,1,1\n");
             cluster.write_file(&format!("{number}.csv"), rows);
             for (arguments, actions, ranges) in list_command_cases(number) {
+                let arguments =
+                    arguments.replace("LEDGER", if range.is_some() { "ledger:" } else { "" });
                 let output =
                     cluster.run_command(&format!("--profile scoped-{number}.toml {arguments}"));
                 let description = format!("{options}: {arguments}: {output:?}");
@@ -403,6 +409,36 @@ fn parent_of_a_settlement_does_not_depend_on_what_exists() {
     assert_eq!(shop.submit_operations(&[refund])[0]["replayed"], true);
 }
 
+/// scopes-12 and libraries-1
+#[test]
+fn lookups_and_cancels_do_not_confuse_own_and_ledger_wide_ids() {
+    let (cluster, admin) = start_cluster("");
+    let shop = create_owner(&cluster, "shop", 2);
+    cluster.run_json("certificate issue --name shop --role pay --namespace shop");
+    let id =
+        commit_payment(&admin, "0190163d-8694-739b-aea5-966c26f8ad91", create_hold(1, Some(2)));
+    let ledger_id = format!("ledger:{id}");
+    shop.get_path(&format!("/v1/payments/{id}")).assert_problem(404, "payment_not_found");
+    cluster.run_text(&format!("--profile shop.toml payment get {id}"), 4);
+
+    shop.send_request(&format!("POST /v1/payments/{ledger_id}/cancel"), None, json!({}))
+        .assert_problem(403, "forbidden");
+    shop.send_request("POST /v1/payments", Some(&ledger_id), create_transfer(2, 4))
+        .assert_problem(403, "forbidden");
+    cluster.run_text(&format!("--profile shop.toml payment cancel {ledger_id}"), 1);
+
+    let mut own_hold = create_hold(2, None);
+    own_hold["amount"] = 7.into();
+    commit_payment(&shop, &id, own_hold);
+    for (id, amount) in [(&id, "7"), (&ledger_id, "10")] {
+        let from_route = shop.get_path(&format!("/v1/payments/{id}")).expect_status(200);
+        for hold in [from_route, cluster.run_json(&format!("--profile shop.toml payment get {id}"))]
+        {
+            assert_eq!([&hold["amount"], &hold["remainder"]], [amount; 2], "{hold}");
+        }
+    }
+}
+
 #[test]
 fn settlement_is_checked_against_its_actual_legs() {
     let (cluster, admin) = start_cluster("");
@@ -450,7 +486,7 @@ fn settlement_is_checked_against_its_actual_legs() {
     admin
         .send_request("POST /v1/payments", Some(refused_id), json!({"legs": legs}))
         .expect_status(422);
-    let refused = payee.get_path(&format!("/v1/payments/{refused_id}")).expect_status(200);
+    let refused = payee.get_path(&format!("/v1/payments/ledger:{refused_id}")).expect_status(200);
     assert_eq!((&refused["status"], refused.get("account")), (&json!("refused"), None));
     let visible_leg = json!({"from": "1", "to": "2", "amount": "2", "asset": 1});
     assert_eq!(payee.get_path(&format!("/v1/payments/{split}")).body["legs"], json!([visible_leg]));

@@ -61,6 +61,17 @@ impl Client {
             .await
     }
 
+    /// Like [`Self::read_states`], for ledger-wide IDs.
+    pub async fn read_ledger_states(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<ParentState>>, ClientError> {
+        let states =
+            self.query_ledger_settlements(ids, SettlementRange::NONE, consistency, |it| it.state);
+        Ok(states.await?.into_iter().map(Option::flatten).collect())
+    }
+
     async fn query_settlements<T>(
         &self,
         ids: &[PaymentId],

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{ActorId, Operation, OperationTable, PaymentId};
+use mergeledger_types::{ActorId, Operation, OperationTable, PaymentId, RefusalReason};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::access::map_operations;
 use crate::driver::Waiter;
 use crate::result_channel::{ResultReceiver, create_result_channel};
-use crate::{BatchResult, Client, ClientError, SubmitResult};
+use crate::{BatchResult, Client, ClientError, Rejection, SubmitResult};
 
 /// The results of one submission, in the order of their arrival.
 pub struct ResultStream {
@@ -48,6 +48,17 @@ impl ResultStream {
     }
 }
 
+/// Returns `None` unless `result` depends on the time or the credential of its attempt.
+fn find_unknown_cause_after_resend(result: &SubmitResult) -> Option<ClientError> {
+    if let SubmitResult::Forbidden(denial) = *result {
+        return Some(Rejection::Forbidden(denial).into());
+    }
+    match result.get_outcome()?.get_refusal()?.reason {
+        RefusalReason::PaymentNotFound => Some(ClientError::ParentNotFoundAfterRetry),
+        _ => None,
+    }
+}
+
 impl Client {
     pub async fn submit(&self, operation: Operation) -> SubmitResult {
         self.submit_batch(OperationTable::from_iter([operation])).await.get_result(0)
@@ -70,7 +81,8 @@ impl Client {
     }
 
     /// Submits again those of `operations` whose entry in `results` is `Unknown`, and replaces these
-    /// entries. Returns how many are still `Unknown`.
+    /// entries. Returns how many are still `Unknown`. A result that may not apply to an earlier
+    /// attempt, such as a missing parent, leaves its entry `Unknown`.
     ///
     /// # Panics
     ///
@@ -84,7 +96,13 @@ impl Client {
         let is_unknown = |result: &SubmitResult| *result == SubmitResult::Unknown;
         let mut unknown_operations = operations.clone();
         unknown_operations.retain_indices(|index| is_unknown(&results.results[index]));
-        let new_results = self.submit_batch(unknown_operations).await;
+        let mut new_results = self.submit_batch(unknown_operations).await;
+        for result in &mut new_results.results {
+            if let Some(cause) = find_unknown_cause_after_resend(result) {
+                *result = SubmitResult::Unknown;
+                new_results.unknown_cause.get_or_insert(cause);
+            }
+        }
         let unknown_results = (0..).zip(&mut results.results).filter(|entry| is_unknown(entry.1));
         for (new_index, (index, result)) in unknown_results.enumerate() {
             *result = new_results.get_result(new_index);

@@ -10,6 +10,7 @@ use mergeledger_client::{
 };
 use mergeledger_types::{
     AccountId, Action, AssetId, BlockNumber, Denial, NodeId, OperationTable, PaymentId, Role,
+    Settlement, SettlementAction,
 };
 use tokio::time::{sleep, timeout};
 
@@ -135,6 +136,31 @@ async fn close_ends_pending_calls_and_calls_that_wait_for_capacity() {
     );
     assert_eq!(results, vec![SubmitResult::Unknown; 1000]);
     assert_eq!(client.get_current_block().await, Err(ClientError::Closed));
+}
+
+/// libraries-7
+#[tokio::test]
+async fn resend_keeps_unknown_if_an_earlier_attempt_may_get_another_result() {
+    let server = FakeServer::start().await;
+    let void = Settlement::new(PaymentId(1), PaymentId(2), SettlementAction::Void);
+    let operations = OperationTable::from_iter([void.into_operation()]);
+    let (first_client, client) = (server.connect_client().await, server.connect_client().await);
+    server.lock_cluster().is_stalled = true;
+    let close_later = async {
+        sleep(Duration::from_millis(100)).await;
+        first_client.close().await;
+    };
+    let (mut results, ()) =
+        tokio::join!(first_client.submit_batch(operations.clone()), close_later);
+    assert_eq!(results.get_result(0), SubmitResult::Unknown);
+    server.lock_cluster().is_stalled = false;
+
+    assert_eq!(client.resend_unknown(&operations, &mut results).await, 1);
+    assert_eq!(results.get_unknown_cause(), Some(&ClientError::ParentNotFoundAfterRetry));
+    let reader = client.create_caller_with_role(Role::Read);
+    assert_eq!(reader.resend_unknown(&operations, &mut results).await, 1);
+    let cause = results.get_unknown_cause();
+    assert!(matches!(cause, Some(ClientError::Rejected(Rejection::Forbidden(_)))), "{cause:?}");
 }
 
 #[tokio::test]

@@ -23,21 +23,8 @@ impl PaymentLookupResponse {
         ids: Vec<OperationId>,
         consistency: Consistency,
     ) -> Result<Self, ClientError> {
-        let payment_ids = Vec::from_iter(ids.iter().map(|id| id.id));
-        let mut payments = client.find_payments(&payment_ids, consistency).await?;
-        let namespace = &client.get_scope().namespace;
-        // Only a UUID can be a ledger-wide ID. Any other string is the caller's own key.
-        let indices = Vec::from_iter((0..ids.len()).filter(|&index| {
-            let OperationId { id, text } = &ids[index];
-            payments[index].is_none()
-                && namespace.derive_ledger_id(*id) != *id
-                && text.parse() == Ok(*id)
-        }));
-        if !indices.is_empty() {
-            let ledger_ids = Vec::from_iter(indices.iter().map(|&index| payment_ids[index]));
-            let records = client.find_ledger_payments(&ledger_ids, consistency).await?;
-            indices.into_iter().zip(records).for_each(|(index, record)| payments[index] = record);
-        }
+        let ledger_ids = Vec::from_iter(ids.iter().map(|id| id.resolve_parent_id(client)));
+        let payments = client.find_ledger_payments(&ledger_ids, consistency).await?;
         let actors = client
             .find_actors(Vec::from_iter(payments.iter().flatten().map(|it| it.actor)))
             .await?;
@@ -51,7 +38,7 @@ impl PaymentLookupResponse {
         let (times, legacy_parents, holds) = try_join3(
             client.get_outcome_times(&found),
             client.find_legacy_parents(&found),
-            client.read_states(&hold_ids, Consistency::Session),
+            client.read_ledger_states(&hold_ids, Consistency::Session),
         )
         .await?;
         let (mut details, mut holds) = (times.into_iter().zip(legacy_parents), holds.into_iter());
