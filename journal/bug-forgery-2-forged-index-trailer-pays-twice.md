@@ -26,3 +26,6 @@ The tester's script passes, also with `version`, once each. So does that for che
 - A run without an entry could still be forged by a caller who owns over 16 MiB of consecutive entries, if it is truncated exactly there before the entry is written.
 - Checkpoints, catalogs and ID filters have no entry. Their sections must cover the file from offset 0 under their checksums. An entry for the checkpoint would reject one that 0.3.0 has written after a rollback.
 - The tester `tails`, a model, noted that the digest omits references. So a forgery in a checkpoint's last blocks is prevented mainly by their unpredictable timestamps. That tester also found [tails-1](bug-tails-1-forged-directory-extends-a-filter.md).
+
+**Since 0.6.0,** an older run is [compared with its segments](bug-independent-2-foreign-history-pays-twice.md#files-of-releases-up-to-040), so even an exact forgery hides no ID of a local block (`older_run_that_lacks_ids_is_rebuilt`).
+[storage-3](bug-storage-3-forged-trailer-pays-twice.md#older-files-that-end-at-a-forgery) has what remains.

@@ -1,6 +1,6 @@
 # independent-2: Foreign history files on one node pay an ID twice
 
-Status: fixed
+Status: fixed, except for some files of releases up to 0.4.0
 
 **Found by** a model, in the [independent check](independent-check.md) of 0.5.0.
 
@@ -72,4 +72,34 @@ The comparison still trusted foreign runs, filters or earlier segments beside th
 
 **Tests.** `foreign_files_are_not_used_without_the_replicas_list` has 81 combinations of list faults, file kinds, block ranges and checkpoints. Three other tests there have the catalog and the gaps.
 
-**What no release can check.** Files of releases up to 0.4.0 record no origin, so the first start after the upgrade can only compare their last segment.
+## Files of releases up to 0.4.0
+
+They record no origin, and the first start of 0.5.0 compared only their last segment. A model found that by reading the code.
+
+**Fix.** Before an older run gets its new name, the migration compares its entries with the outliers of each local segment (`migration/run_content.rs`).
+
+- A run that only lacks entries is quarantined and rebuilt.
+- If a run has an ID that its segment lacks, the node exits and keeps both files.
+
+| Option, compared by reasoning | Problem |
+| --- | --- |
+| Rebuild every run that differs | Beside a foreign segment, that discards the only evidence of the real IDs. |
+| Rebuild all older runs | The same. It also needs free space, and the archive for deleted blocks. |
+| Quarantine the segment too | A difference that all replicas share would remove every copy. |
+
+**Cost.** The first start after an upgrade from 0.4.0 or earlier reads every run, and every local block with outliers. With random IDs that is all local history. Later starts and payments are unaffected.
+One node had about 100 MB of history with 50% random IDs, written by each of 0.1.0 to 0.4.0. Its first start took 0.44 to 0.75 CPU-s, against 0.39 to 0.73 with 0.5.0, and quarantined nothing.
+Each is one run with a warm page cache on a busy machine, of a development build against a release build. With the runs of a separately run copy of 0.4.0 and no manifest, 0.5.0 served, and this release exited.
+
+**Tests.** `older_runs_and_segments_of_different_copies_are_refused_at_every_start`, `older_run_that_lacks_ids_is_rebuilt` and `own_older_runs_are_kept_with_every_kind_of_id`.
+
+**Still open.** A confirmed ID can commit again in these cases:
+
+- Earlier foreign segments come with their own runs, or neither they nor the replaced ones have outliers.
+- A foreign run covers only blocks that were deleted locally, or whose segments are unreadable.
+- Release 0.5.0 has already adopted the files.
+
+A replica alone cannot detect foreign segments that match their runs: the directory is also that of a ledger whose earlier blocks were those.
+**A fix exists, and was too large for this round.** Before its first duplicate check, a replica would compare one block's fingerprint per older segment with a majority of its siblings, or with the archive, and rebuild the runs of deleted blocks.
+That needs a peer message, a stored mark, and a state in which a replica votes but accepts no batch. Until then, `audit --from-block 1` compares the replicas' segments.
+The expected failure is `known_bug_older_foreign_segments_with_their_runs_are_not_used`.

@@ -1,6 +1,6 @@
 # storage-3: Stored transfers can forge a segment trailer, so one crash erases history and IDs pay twice
 
-Status: fixed
+Status: fixed, except for some files of releases up to 0.3.0
 
 **Found by** the tester `storage`, a model acting as a tester. **Promises:** B6, F2, F15, L10.
 
@@ -46,3 +46,18 @@ erased history in a snapshot, because it does not open such a segment. A copy th
 - Index runs had no entry until [forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md).
 
 **Without the fix.** With the old backward scan, the tests of a torn file, a truncated file and a well-formed segment all fail. The last also fails if only the manifest is ignored.
+
+## Older files that end at a forgery
+
+A file of 0.3.0 or earlier has no recorded end. Since 0.6.0, the migration [compares each run with its segments](bug-independent-2-foreign-history-pays-twice.md#files-of-releases-up-to-040).
+So a node exits if a truncation has removed an indexed ID from a segment, and rebuilds a truncated run. These cases are still open, and let a confirmed ID commit again:
+
+| Case | Fix |
+| --- | --- |
+| A segment is truncated at an exact forgery, and has lost only time-ordered IDs | None on one replica. The test's forged prefix is byte for byte the intact segment that the writer produces for other operations, so a reader that refuses it also refuses a correct directory. |
+| The same for a full segment before a large one, with only a forged list of parts | Reading all history at the first start would reduce it to the first case. |
+| A run of locally deleted blocks is truncated at an exact forgery | A rebuild from the archive |
+| A log has a forged group after a torn retry ([losses-4](bug-losses-4-first-log-segment-accepts-forged-records.md)) | None on one replica. The group has exactly the bytes of a real one. |
+
+With several rows **a fix exists, and was too large for this round:** the comparison with siblings that independent-2 describes, over every block at a segment's end and in the older log. With one row and no archive, no second record exists.
+The expected failure is `known_bug_older_segment_that_is_truncated_at_an_exact_forgery_is_not_used`. The other three cases have no test.

@@ -84,7 +84,7 @@ The figures are the node's CPU time until it served, in the `dev` profile, in on
 All of it concerns only data of older releases. It follows from reading the code, and from the tests of the exact forgery.
 
 - An archive checkpoint of an older release has no length. The next checkpoint supersedes it.
-- A file without a manifest entry that was already cut exactly at the end of a complete forgery is accepted, as 0.4.0 would have. For a full segment that a large one follows, a forged list of parts is enough, because it is not read whole.
+- A file without a manifest entry that was already cut exactly at the end of a complete forgery is accepted, [unless a run and a segment then disagree](bug-storage-3-forged-trailer-pays-twice.md#older-files-that-end-at-a-forgery). For a full segment that a large one follows, a forged list of parts is enough, because it is not read whole.
 - A segment with an exact forgery is ambiguous if it also has a torn append, or the distance of 1 MiB. It counts as corrupt, and is kept. Siblings repair it unless their copies are ambiguous too.
   The log then has the name to give it if the older release exited normally.
 

@@ -39,6 +39,13 @@ pub enum StorageError {
          on an empty one"
     )]
     ForeignHistory { shard: ShardId, block: BlockNumber },
+    /// The node must stop, because either file can be the one that hides IDs.
+    #[error(
+        "file {run_name} has IDs that {segment_name} lacks, so one of them is truncated or of a \
+         separately run copy; move the data directory away, and start the node on an empty one, or \
+         restore a backup if the ledger has one row"
+    )]
+    MismatchedIndex { run_name: String, segment_name: String },
     /// The writer and this build disagree on the format, so the node must stop.
     #[error(
         "the record at offset {offset} of file {file_name} passes its checksum but does not \

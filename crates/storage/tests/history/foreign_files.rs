@@ -6,7 +6,7 @@ use mergeledger_storage::*;
 use mergeledger_types::BlockNumber;
 
 use crate::archive::{MIXED_IDS, complete_index, create_archived_replica, create_deletion};
-use crate::chain::{Chain, IdKind};
+use crate::chain::{Chain, IdKind, list_ids};
 use crate::migration::{FileNaming, convert_files};
 use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, SHARD, TINY_OPTIONS};
 
@@ -260,4 +260,82 @@ fn missing_segment_can_be_put_back_after_other_files_were_written() {
     replica.restart().unwrap();
     assert_eq!(replica.applied_block, chain.get_last_block());
     replica.verify_history(&chain).unwrap();
+}
+
+/// Returns a replica of an older release whose files with `suffixes` in `blocks` are of
+/// `foreign_chain`.
+fn create_mixed_older_replica(
+    foreign_chain: &Chain,
+    suffixes: &[&str],
+    blocks: RangeInclusive<u64>,
+    naming: FileNaming,
+) -> Replica {
+    let [replica, foreign] = [&generate_chain(3), foreign_chain]
+        .map(|chain| Replica::create_at_block(chain, LAST_BLOCK, TINY_OPTIONS));
+    suffixes.iter().for_each(|suffix| replace_files(&replica, &foreign, suffix, &blocks));
+    convert_files(&replica, naming);
+    replica
+}
+
+/// independent-2
+#[test]
+fn older_runs_and_segments_of_different_copies_are_refused_at_every_start() {
+    for naming in [FileNaming::Plain, FileNaming::Manifest] {
+        for (suffix, blocks) in [(".index", 1..=LAST_BLOCK), (".segment", 2..=2)] {
+            let mut replica =
+                create_mixed_older_replica(&generate_chain(4), &[suffix], blocks, naming);
+            for _ in 0..2 {
+                let result = replica.restart();
+                assert!(matches!(result, Err(StorageError::MismatchedIndex { .. })), "{result:?}");
+            }
+            assert_eq!(replica.disk.list_files("quarantine-").unwrap(), [""; 0]);
+        }
+    }
+}
+
+/// forgery-2. No forgery is better than a well-formed run with only some of the entries.
+#[test]
+fn older_run_that_lacks_ids_is_rebuilt() {
+    let (chain, mut partial_chain) = (generate_chain(3), generate_chain(3));
+    for block in &mut partial_chain.blocks {
+        block.operations = block.operations.iter_operations().take(45).collect();
+        block.refusals.clear();
+    }
+    for naming in [FileNaming::Plain, FileNaming::Manifest] {
+        let mut replica =
+            create_mixed_older_replica(&partial_chain, &[".index"], 1..=LAST_BLOCK, naming);
+        replica.restart().unwrap();
+        assert_eq!(replica.applied_block, chain.get_last_block());
+        replica.verify_history(&chain).unwrap();
+    }
+}
+
+#[test]
+fn own_older_runs_are_kept_with_every_kind_of_id() {
+    for seed in 0..8 {
+        let mut chain = Chain::generate_mixed(seed, 40);
+        chain.push_block(50, &[IdKind::Settlement { parent_count: 5, refusal_percent: 20 }]);
+        let mut replica = Replica::create_at_block(&chain, 41, GROWING_OPTIONS);
+        let names = replica.list_files(".index");
+        convert_files(&replica, FileNaming::Manifest);
+        replica.restart().unwrap();
+        assert_eq!(replica.disk.list_files("quarantine-").unwrap(), [""; 0]);
+        assert_eq!(replica.list_files(".index").len(), names.len());
+    }
+}
+
+/// independent-2. The runs match the segments, and the last segment matches the checkpoint.
+#[test]
+#[should_panic(expected = "confirmed IDs count as new")]
+fn known_bug_older_foreign_segments_with_their_runs_are_not_used() {
+    let (chain, mut foreign_chain) = (generate_chain(3), generate_chain(4));
+    foreign_chain.blocks[3..].clone_from_slice(&chain.blocks[3..]);
+    let (suffixes, blocks) = ([".index", ".segment"], 1..=LAST_BLOCK);
+    let mut replica =
+        create_mixed_older_replica(&foreign_chain, &suffixes, blocks, FileNaming::Manifest);
+    if replica.restart().is_ok() {
+        let ids = list_ids(&chain.blocks[0]);
+        let result = replica.history.find_operations(&ids, chain.get_last_block());
+        assert!(!result.is_ok_and(|stored| stored.is_empty()), "confirmed IDs count as new");
+    }
 }

@@ -253,6 +253,19 @@ fn known_bug_older_segment_with_an_exact_forgery_and_a_torn_append_does_not_open
     assert!(!replica.history.has_corrupt_file(), "the segment is ambiguous");
 }
 
+/// storage-3. The remaining bytes are also those of an intact segment with the forged block.
+#[test]
+#[should_panic(expected = "the forged block has replaced the real one")]
+fn known_bug_older_segment_that_is_truncated_at_an_exact_forgery_is_not_used() {
+    let (mut replica, name, forged_blocks) = create_segment_with_exact_forgery();
+    write_file(&replica, &name, &replica.read_file(&name)[..PAGE_BYTES]);
+    let is_forgery_used = replica.restart().is_ok()
+        && replica.history.get_last_block() == BlockNumber(1)
+        && (replica.history.read_blocks(BlockNumber(1), BlockNumber(1), 1))
+            .is_ok_and(|(blocks, _)| blocks == forged_blocks);
+    assert!(!is_forgery_used, "the forged block has replaced the real one");
+}
+
 #[test]
 fn forged_prefix_never_replaces_a_corrupt_segment() {
     let chain = create_chain_with_forged_prefix(128);

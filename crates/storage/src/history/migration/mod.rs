@@ -7,6 +7,7 @@
 //! Release 0.4.0 recorded the ends of segments and runs in a *manifest*. Any other end must account
 //! for all bytes before it. No other module derives an end from content. See `journal/file-ends.md`.
 
+mod run_content;
 mod run_end;
 mod segment_end;
 
@@ -45,6 +46,14 @@ pub(super) fn migrate_files(files: &ShardFiles, names: &[String]) -> Result<(), 
             Some(ends) => select_recorded_end(&reader, ends),
             None => derive_end(files, &reader, name.kind, &segment_ranges),
         };
+        // The segments precede the runs, so they already have their ends.
+        let end = end.and_then(|end| match name.kind {
+            FileKind::IndexRun(range) => {
+                run_content::compare_with_segments(files, &reader.with_end(end), range)
+                    .map(|()| end)
+            }
+            _ => Ok(end),
+        });
         if let Some(end) = files.skip_corruption(end)? {
             let rename = files.rename_file(&name.format(), name.kind, end)?;
             assert_eq!(rename.replaced_name, None, "a migration replaces no file");
