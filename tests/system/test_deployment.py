@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.checks import check_promise, check_success, require_condition, wait_until
+from harness.checks import check_promise, check_success, poll_until, require_condition, wait_until
 from harness.deployment import Deployment
 from harness.disks import format_fsync_delay_prefix
 from harness.indexers import ClickHouse, Indexer, is_index_current, wait_for_index
@@ -159,6 +159,28 @@ def test_node_whose_own_name_is_a_loopback_address_listens_like_its_peers():
     cluster.start_nodes(1)
     wait_until(lambda: "listening" in cluster.read_log(1), 60, "node 1 to listen")
     check_promise("[::]" in cluster.read_log(1), "node 1 listens only on IPv4")
+
+
+def test_bootstrap_refuses_two_names_of_one_machine_in_different_rows():
+    bind_file("/etc/hosts", "127.0.0.1 localhost ledger-1.test ledger-2.test ledger-3.test\n")
+    cluster = Deployment([{"host": f"ledger-{node}.test"} for node in (1, 2, 3)])
+    cluster.start_nodes(1, 2, 3)
+    bootstrap = cluster.run_command("bootstrap", "--timeout", "60s", check=False)
+    check_promise(bootstrap.returncode != 0, "a ledger has all its rows on one machine")
+    require_condition("run on one machine" in bootstrap.stderr, bootstrap.stderr)
+
+
+@pytest.mark.known_bug("safety-2")
+def test_added_node_gets_no_replica_on_the_machine_of_another_row():
+    bind_file("/etc/hosts", "127.0.0.1 localhost ledger-1.test alias.test\n")
+    cluster = Deployment([{"host": "ledger-1.test"}, {}, {}], shard_count=6)
+    cluster.bootstrap_empty_ledger()
+    rows = {entry["id"]: entry["row"] for entry in cluster.get_status()["nodes"]}
+    node = cluster.add_node(host="alias.test", row=rows[2])
+    cluster.start_nodes(node)
+    wait_until(lambda: cluster.get_status().get("shared_host_nodes") == [1, node], 60, "a report")
+    has_replica = poll_until(lambda: cluster.get_node_status(node).get("replica_count"), 120)
+    check_promise(not has_replica, "one machine has two replicas of a shard")
 
 
 def test_bootstrap_waits_for_live_nodes_that_are_starting():

@@ -10,7 +10,7 @@ use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::Serialize;
 
 use crate::archive_health::{ArchiveHealth, find_ledger_state, find_restorable_block};
-use crate::deployment::ensure_one_row_per_host;
+use crate::deployment::{ensure_one_row_per_host, ensure_one_row_per_machine};
 use crate::indexer_health::IndexerHealth;
 use crate::output::{Table, join_items};
 
@@ -52,7 +52,7 @@ pub struct ClusterHealth {
     pub indexer: Option<IndexerHealth>,
     /// Nodes that have found an ID with two outcomes since their start.
     pub duplicate_id_nodes: Vec<NodeId>,
-    /// Nodes whose host also has a node of another row, which `init` permitted before 0.5.0.
+    /// Nodes whose host or machine also has a node of another row.
     pub shared_host_nodes: Vec<NodeId>,
     pub nodes: Vec<NodeHealth>,
 }
@@ -168,8 +168,13 @@ impl ClusterHealth {
 
         let restorable_block = find_restorable_block(statuses());
         let backup_error = statuses().find_map(|status| status.backup.as_ref()?.error.clone());
-        let shares_host =
-            |node: &&NodeRecord| ensure_one_row_per_host(node, &config.nodes).is_err();
+        let running_nodes = Vec::from_iter(
+            samples.iter().filter_map(|(record, status)| Some((record, status.as_ref().ok()?))),
+        );
+        let shares_host = |node: &&NodeRecord| {
+            ensure_one_row_per_host(node, &config.nodes).is_err()
+                || ensure_one_row_per_machine(node, &running_nodes).is_err()
+        };
         let shared_host_nodes: Vec<_> =
             config.nodes.iter().filter(shares_host).map(|node| node.id).collect();
         let has_fault = has_corruption
@@ -505,6 +510,25 @@ mod tests {
         let health = ClusterHealth::assess_samples(&config, samples, None);
         assert_eq!(health.state, ClusterState::Degraded);
         assert_eq!(health.shared_host_nodes, [1, 2].map(NodeId));
+    }
+
+    #[test]
+    fn machine_with_two_names_degrades_the_cluster_only_if_its_rows_differ() {
+        let config = create_config();
+        for (colocated_nodes, expected) in [([1, 2], &[1, 2][..]), ([1, 4], &[])] {
+            let create_sample = |record: &NodeRecord| {
+                let machine = if colocated_nodes.contains(&record.id.0) { 0 } else { record.id.0 };
+                let mut status =
+                    NodeStatus { node: record.id, is_serving: true, ..Default::default() };
+                status.sequencer.voters = [1, 2, 3].map(NodeId).to_vec();
+                status.machine_id = Some(machine.to_string());
+                (record.clone(), Ok(status))
+            };
+            let samples = config.nodes.iter().map(create_sample).collect();
+            let health = ClusterHealth::assess_samples(&config, samples, None);
+            assert_eq!(Vec::from_iter(health.shared_host_nodes.iter().map(|it| it.0)), expected);
+            assert_eq!(health.state == ClusterState::Healthy, expected.is_empty());
+        }
     }
 
     /// `edit_status` returns whether the node is reachable.

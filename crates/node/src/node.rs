@@ -347,6 +347,11 @@ impl Node {
         })
     }
 
+    /// Sets the [`NodeStatus::machine_id`] that clients get.
+    pub fn set_machine_id(&mut self, machine_id: Option<String>) {
+        self.requests.machine_id = machine_id;
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         collect_status(
             (&self.replicas, &self.requests.credits),

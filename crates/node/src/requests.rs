@@ -46,6 +46,7 @@ pub(crate) struct RequestHandler {
     pub control: ControlRequests,
     pub gate: RevocationGate,
     pub authorizer: Authorizer,
+    pub machine_id: Option<String>,
     /// Since the last poll.
     pub legacy_reads: Vec<LegacyRead>,
     /// Since the last poll.
@@ -77,6 +78,7 @@ impl RequestHandler {
             control: ControlRequests::default(),
             gate: RevocationGate::default(),
             authorizer: Authorizer::new(),
+            machine_id: None,
             legacy_reads: Vec::new(),
             unmetered_request_counts: BTreeMap::new(),
             inline_cost_sum: 0,
@@ -189,6 +191,7 @@ impl RequestHandler {
                     context,
                 );
                 status.time_micros = self.authorizer.get_time(context);
+                status.machine_id = self.machine_id.clone().filter(|_| scope.can_read_all());
                 if !scope.can_read_all() {
                     (status.hottest_accounts, status.counters) = Default::default();
                 }

@@ -58,6 +58,9 @@ pub struct NodeStatus {
     /// The newest block in the data directory, until the node has received a cut.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stored_block: Option<BlockNumber>,
+    /// Equal for the nodes of one machine. `None` if that is unknown, or the node listens on loopback.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub machine_id: Option<String>,
     /// The siblings, and a voter's fellow voters, that have sent this node nothing for some seconds.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub silent_peers: Vec<NodeId>,

@@ -16,6 +16,7 @@ mod http;
 mod input;
 mod legacy_reader;
 mod listener;
+mod machine_id;
 mod memory_limit;
 mod metrics;
 mod monitoring;

@@ -9,7 +9,7 @@ use mergeledger_types::{Lineage, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{Deployment, restore::restore_nodes};
+use super::{Deployment, ensure_one_row_per_machine, restore::restore_nodes};
 use crate::durable_file::replace_file;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -48,9 +48,12 @@ impl Deployment {
         let config = client.get_cached_config();
         // Only the directory that `init` wrote can show that there was no earlier bootstrap.
         self.load_authority(config.cluster_id)?;
-        for (record, status) in client.get_node_statuses().await {
+        let (results, mut statuses) = (client.get_node_statuses().await, Vec::new());
+        for (record, status) in &results {
             let node = record.id;
-            let status = status.with_context(|| format!("node {node} must be running"))?;
+            let status = (status.as_ref().map_err(ClientError::clone))
+                .with_context(|| format!("node {node} must be running"))?;
+            statuses.push((record, status));
             if let Some(lineage) = status.sequencer.lineage {
                 self.record_lineage(lineage)?;
                 bail!(
@@ -65,6 +68,7 @@ impl Deployment {
             self.get_lineage_path().display()
         );
         ensure!(config.version == 0, "the nodes' files are those of an existing cluster");
+        config.nodes.iter().try_for_each(|node| ensure_one_row_per_machine(node, &statuses))?;
         if let Some(target) = restore_target {
             restore_nodes(&client, target).await?;
         } else {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use anyhow::bail;
-use mergeledger_client::NodeRecord;
+use mergeledger_client::{NodeRecord, NodeStatus};
 
 use super::NodeSpecification;
 
@@ -52,6 +52,33 @@ pub fn ensure_one_row_per_host(node: &NodeRecord, nodes: &[NodeRecord]) -> anyho
             other.row,
             node.id,
             node.row
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Detects two names of one machine, which only its running nodes can show.
+pub fn ensure_one_row_per_machine(
+    node: &NodeRecord,
+    statuses: &[(&NodeRecord, &NodeStatus)],
+) -> anyhow::Result<()> {
+    let status = statuses.iter().find(|(record, _)| record.id == node.id);
+    let Some(machine_id) = status.and_then(|(_, status)| status.machine_id.as_ref()) else {
+        return Ok(());
+    };
+    let is_conflicting = |(other, status): &&(&NodeRecord, &NodeStatus)| {
+        other.row != node.row && status.machine_id.as_ref() == Some(machine_id)
+    };
+    match statuses.iter().find(is_conflicting) {
+        Some((other, _)) => bail!(
+            "node {} of row {} at {} and node {} of row {} at {} run on one machine, so its loss \
+             could lose confirmed payments; put all nodes of a machine into one row (zone)",
+            node.id,
+            node.row,
+            node.address,
+            other.id,
+            other.row,
+            other.address
         ),
         None => Ok(()),
     }

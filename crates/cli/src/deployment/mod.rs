@@ -21,7 +21,7 @@ use mergeledger_transport::{CertificateAuthority, Credentials, parse_secret_toml
 use mergeledger_types::{ClusterId, NodeId, Principal, Role};
 use serde::Serialize;
 
-pub use self::hosts::{ensure_one_row_per_host, iter_colocated_nodes};
+pub use self::hosts::{ensure_one_row_per_host, ensure_one_row_per_machine, iter_colocated_nodes};
 pub use self::renewal::renew_files;
 pub use self::restore::{RestoreOptions, describe_origin};
 pub use self::topology::{MAX_BLOCK_INTERVAL, NodeSpecification, Topology};
