@@ -1,5 +1,7 @@
 //! Requests that are ambiguous, or whose credentials do not cover them, change and reveal nothing.
 
+mod changed_retries;
+
 use std::io::{Read, Write};
 
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile, Role, TokenRecord};

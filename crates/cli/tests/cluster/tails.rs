@@ -116,6 +116,22 @@ fn tails_catch_up_after_an_archive_outage_and_are_deleted() {
     cluster.wait_until_healthy();
 }
 
+/// listed-7
+#[test]
+#[should_panic(expected = "the restore has lost a confirmed payment")]
+fn known_bug_restore_has_a_payment_that_was_confirmed_during_an_archive_outage() {
+    let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    origin.import_accounts([(1, 1000), (2, 0)]);
+    create_backup(&origin);
+    let archive = get_archive_path(&origin);
+    let unmounted = format!("{archive}-unmounted");
+    fs::rename(&archive, &unmounted).unwrap();
+    let payment = origin.run_json("pay --from 1 --to 2 --amount 600 --asset 1");
+    origin.kill_node(NODES[0]);
+    let (_, block) = restore_cluster(&unmounted, SMALL_CLUSTER);
+    assert!(block >= parse_block(&payment["block"]), "the restore has lost a confirmed payment");
+}
+
 /// Returns a stopped ledger, an earlier copy of its archive, and the block of a payment that it lacks.
 fn create_outdated_archive() -> (TestCluster, String, BlockNumber) {
     let origin = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));

@@ -1,8 +1,10 @@
 //! Open bugs, as expected failures. `journal/` describes each.
 
-use mergeledger_simulator::Call;
+use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_simulator::{Call, ClusterParameters};
 
 use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, create_leg};
+use crate::local_deletion::{TIMEOUT, create_deleted_payments, create_deletion_parameters};
 use crate::overload::check_latency_of_many_callers;
 
 /// known-19
@@ -10,6 +12,37 @@ use crate::overload::check_latency_of_many_callers;
 #[should_panic(expected = "many callers wait")]
 fn known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops() {
     check_latency_of_many_callers(4.0);
+}
+
+/// listed-1. Only the replica that accepts the repeat runs the faulty search.
+#[test]
+#[should_panic(expected = "one replica's wrong search has paid an ID twice")]
+fn known_bug_wrong_search_of_the_accepting_replica_pays_no_id_twice() {
+    let ledger = &mut Ledger::new(ClusterParameters::new(3, 3, 1, 0), 0);
+    let payment = ledger.create_payment();
+    ledger.commit_operation(&payment);
+    ledger.cluster.run_for(TIMEOUT);
+    plant_bug(PlantedBug::DuplicateCheckSkipsHistory);
+    ledger.cluster.run_call(ledger.client, Call::Submit(vec![payment]));
+    let balance = ledger.read_balance(0);
+    assert_eq!(balance, OPENING_BALANCE - 1, "one replica's wrong search has paid an ID twice");
+}
+
+/// listed-2
+#[test]
+#[should_panic(expected = "the outcomes were lost with the archive")]
+fn known_bug_locally_deleted_payments_keep_their_outcomes_without_the_archive() {
+    let ledger = &mut Ledger::new(create_deletion_parameters(0), 0);
+    let (payments, outcomes) = create_deleted_payments(ledger);
+    let objects = ledger.cluster.get_archive().unwrap().objects.clone();
+    let names = objects.list_objects().into_iter().filter(|name| name.contains("/history/"));
+    names.for_each(|name| _ = objects.replace_object(&name, None));
+    let call = ledger.cluster.start_call(ledger.client, Call::Submit(payments));
+    ledger.cluster.run_for(TIMEOUT);
+    let results = ledger.cluster.get_calls()[call].results.values();
+    let actual = Vec::from_iter(results.filter_map(|result| result.get_outcome()));
+    assert!(actual.iter().all(|outcome| outcomes.contains(outcome)), "{actual:?}");
+    assert_eq!(actual.len(), outcomes.len(), "the outcomes were lost with the archive");
 }
 
 /// The debits of each account exceed its balance, so their block needs several rounds.

@@ -253,6 +253,26 @@ fn failed_duplicate_check_decides_nothing_until_the_segment_is_intact() {
     }
 }
 
+/// listed-8
+#[test]
+#[should_panic(expected = "the outcomes were lost with the last intact copy")]
+fn known_bug_segment_that_is_corrupt_on_every_replica_keeps_its_outcomes() {
+    let ledger = &mut Ledger::new(create_scrub_parameters(3, 0), 0);
+    write_segments(ledger);
+    restart_nodes(ledger);
+    let Ledger { cluster, client, .. } = ledger;
+    let operations = list_decided_operations(cluster);
+    for node in cluster.list_nodes() {
+        CorruptFile::create(cluster, node, ".segment", 0);
+    }
+    let expected_count = operations.len();
+    let call = cluster.start_call(*client, Call::Submit(operations));
+    cluster.run_for(TIMEOUT);
+    let results = cluster.get_calls()[call].results.values();
+    let outcome_count = results.filter_map(|result| result.get_outcome()).count();
+    assert_eq!(outcome_count, expected_count, "the outcomes were lost with the last intact copy");
+}
+
 #[test]
 fn failed_read_that_counts_as_a_new_id_fails_the_export_audit() {
     let create_parameters = |seed| create_scrub_parameters(1, seed);
