@@ -10,12 +10,22 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from mergeledger import ApiError, Client, CreateAccount, Leg, Mint, Transfer, UnavailableError
+from mergeledger import (
+    ApiError,
+    Client,
+    CreateAccount,
+    Leg,
+    Mint,
+    Refund,
+    Transfer,
+    UnavailableError,
+    UpdateAccount,
+)
 
 from harness.checks import BugDetectedError, HarnessError, check_promise, require_condition
 from harness.local_cluster import start_local_cluster
 from harness.network import forward_data, start_proxy
-from harness.programs import SOURCE_DIRECTORY, allocate_port, start_thread
+from harness.programs import SOURCE_DIRECTORY, allocate_port, resolve_path, start_thread
 
 
 def create_funded_client(cluster, urls=None):
@@ -201,6 +211,49 @@ def test_close_account_finishes_after_a_refusal_and_an_unfreeze():
     thread.join()
     reasons = [try_close_account() for _ in range(3)]
     check_promise(not all(reasons), f"without further credits, the reruns end with {reasons}")
+
+
+def check_resend_after_restore(is_refund):
+    """newcomer-4: the order's first attempt is refused after the restored block."""
+    archive = resolve_path("archive")
+    cluster = start_local_cluster("--nodes", 1, "--indexer", "--archive", archive)
+    client = create_funded_client(cluster)
+    page, recipes = (SOURCE_DIRECTORY / "docs/recipes.md").read_text(), {"client": client}
+    exec("\n".join(re.findall(r"(?s)```python\n(.*?)```", page)), recipes)
+    parent = client.submit(Transfer([Leg(7, 8, 500, 1)]))
+    lost_attempts = []
+
+    def submit_attempt(key):
+        transfer = Transfer([Leg(8, 7, 100, 1)], id=key)
+        operation = Refund(parent.id, amount=100, key=key) if is_refund else transfer
+        lost_attempts.append((operation, recipes["client"].submit(operation)))
+        return lost_attempts[-1][1]
+
+    client.submit(UpdateAccount(7, credits_frozen=True))
+    with pytest.raises(recipes["NotCommittedError"]):
+        recipes["commit_once"]("order", submit_attempt)
+    client.submit(UpdateAccount(7, credits_frozen=False))
+    recipes["commit_once"]("order", submit_attempt)
+    cluster.run_command("backup", "create")
+    cluster.stop_nodes()
+
+    options = ["--restore-from", archive, "--to-block", parent.block, "--rehearsal"]
+    restored = start_local_cluster("--nodes", 1, *options, name="restored")
+    client = recipes["client"] = Client(restored.urls, restored.token)
+    require_condition(client.get_account(8).balance == 500, "the order was not lost")
+    recipes["resend_order"](lost_attempts)
+    balances = [client.get_account(8).balance]
+    recipes["commit_once"]("order", submit_attempt)
+    balances.append(client.get_account(8).balance)
+    check_promise(balances == [400, 400], f"after the resend and a rerun, account 8 has {balances}")
+
+
+def test_retried_transfer_is_paid_once_after_a_restore():
+    check_resend_after_restore(is_refund=False)
+
+
+def test_retried_refund_is_paid_once_after_a_restore():
+    check_resend_after_restore(is_refund=True)
 
 
 def test_listed_settlement_has_a_timestamp():
