@@ -1,10 +1,19 @@
 # known-1: An outdated copy of the archive is accepted
 
-Status: fixed
+Status: fixed, except for a copy with the current head
 
 Since 0.5.0, [heads](heads-and-seals.md) replace both kinds of marker, and nodes delete history only through the audited block. A copy with the current head
 and a missing object is still extended, but causes no further deletion once an audit has run. The cost is that one lost object can fill the disks.
-The test is `archive_that_lacks_an_object_causes_no_further_local_deletion`. The rest describes 0.4.0.
+The test is `archive_that_lacks_an_object_causes_no_further_local_deletion`.
+
+That copy cannot be refused: it has the names and bytes of an archive that has lost the object. Refusing both would keep later confirmed payments out of the only backup.
+Extending it loses nothing while the original exists:
+
+- Until an audit has run on the copy, the audited block is that of the original. So a node deletes only blocks that the original has, and that it has just read from the copy too.
+- From then on, the audited block precedes the missing object, so the replicas keep every block that only the copy has.
+- [Tails](bug-seals-6-leader-deletes-tails-of-outdated-copy.md) are deleted only if the copy has their blocks.
+
+`known_bug_copy_with_the_current_head_and_a_missing_object_is_not_extended` shows the extension. The rest describes 0.4.0.
 
 **Found by** the developers of 0.3.0, which are models, as a limit in [archive-repair.md](archive-repair.md#an-outdated-copy). A model acting as a tester wrote its script.
 

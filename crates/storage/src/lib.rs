@@ -23,9 +23,9 @@ pub use history::{
     DeclarationError, DeletionTask, ExpectedMarkers, HistoryObject, HistoryObjectHeader,
     HistoryObjectId, HistoryOptions, LinkCheck, LinkState, Lookup, LookupTarget, MemoryLookup,
     RecordedChain, ScrubPosition, ScrubStep, ShardStore, SnapshotArchiveUse, SnapshotProgress,
-    SnapshotReceiver, Store, check_archive_marker, check_blocks_are_missing, create_archive_marker,
-    create_lineage_directory, declare_blocks_lost, decode_tail_section, has_verification_marker,
-    record_verification,
+    SnapshotReceiver, Store, check_archive_marker, check_blocks_are_missing,
+    check_recorded_objects, create_archive_marker, create_lineage_directory, declare_blocks_lost,
+    decode_tail_section, has_verification_marker, record_verification,
 };
 pub use log::{Log, LogLocation, LogOptions, LogReader, LogRecord, LogRecovery};
 pub use object_store::{MemoryObjectStore, ObjectStore, ObjectVersion};

@@ -2,13 +2,18 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use mergeledger_types::NodeId;
+use rustix::process::Signal;
 
-use crate::backup::{create_backup, get_archive_path, restore_cluster};
+use crate::backup::{
+    SMALL_CLUSTER, create_backup, extract_fixture, get_archive_path, read_files, restore_cluster,
+};
+use crate::backup_loss::list_objects;
 use crate::harness::{TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
+use crate::releases::{lock_fixture_ports, start_nodes};
 
 const OPTIONS: &str = "--shards 1 --block-interval 50ms --local-history-mib 1";
 
@@ -216,4 +221,51 @@ fn index_passes_a_declared_loss_and_answers_only_what_it_can_verify() {
             http.get_path(path).assert_problem(410, "blocks_lost");
         }
     }
+}
+
+/// migration-10
+#[test]
+fn upgrade_does_not_extend_an_archive_that_lacks_a_shards_last_object() {
+    let _port_lock = lock_fixture_ports(9760);
+    for version in ["0.2.0", "0.3.0", "0.4.0"] {
+        let cluster = extract_fixture(&format!("release-{version}.tar.xz"));
+        let object = list_objects(&cluster, "history").pop().unwrap();
+        let saved_object = cluster.get_directory().join("saved-object");
+        fs::rename(&object, &saved_object).unwrap();
+        let expected_objects = read_files(get_archive_path(&cluster));
+
+        let _nodes = start_nodes(&cluster, &[]);
+        wait_until("the status names the copy", || {
+            assert!(list_objects(&cluster, "heads").is_empty(), "the copy has a head");
+            String::from_utf8_lossy(&cluster.run_command("status").stdout).contains("outdated copy")
+        });
+        assert!(read_files(get_archive_path(&cluster)) == expected_objects);
+
+        fs::rename(saved_object, object).unwrap();
+        wait_until("the node serves", || {
+            cluster.get_node_statuses().iter().any(|it| it.is_serving)
+        });
+        create_backup(&cluster);
+    }
+}
+
+/// known-1. Such a copy has the names and bytes of an archive that has lost the object.
+#[test]
+#[should_panic(expected = "the copy was extended")]
+fn known_bug_copy_with_the_current_head_and_a_missing_object_is_not_extended() {
+    let cluster = TestCluster::start(&format!("{SMALL_CLUSTER} --archive archive"));
+    cluster.import_accounts([(1, 100), (2, 0)]);
+    create_backup(&cluster);
+    let (archive, objects) = (get_archive_path(&cluster), list_objects(&cluster, "history"));
+    let original = format!("{archive}-original");
+    cluster.signal_node(NodeId(1), Signal::STOP);
+    fs::rename(&archive, &original).unwrap();
+    assert!(Command::new("cp").args(["-a", &original, &archive]).status().unwrap().success());
+    fs::remove_file(&objects[0]).unwrap();
+    cluster.signal_node(NodeId(1), Signal::CONT);
+
+    cluster.run_json("pay --from 1 --to 2 --amount 5 --asset 1");
+    cluster.run_command("backup create");
+    let is_extended = list_objects(&cluster, "history").iter().any(|path| !objects.contains(path));
+    assert!(!is_extended, "the copy was extended");
 }

@@ -15,7 +15,7 @@ use crate::harness::{TestCluster, get_stderr, wait_until};
 use crate::ledger_content::LedgerContent;
 
 /// Returns the paths in ascending order.
-fn list_objects(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
+pub fn list_objects(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
     let paths = read_files(get_archive_path(cluster)).into_keys();
     paths.filter(|path| path.iter().any(|name| name == kind)).collect()
 }

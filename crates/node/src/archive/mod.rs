@@ -315,7 +315,7 @@ impl Archiver {
         if store.is_catalog_repairable(has_siblings) {
             return Some(MaintenanceStep::RepairCatalog { has_siblings });
         }
-        if self.archive.is_some() {
+        if self.may_repair_archive(context) {
             if let Some(position) = state.repairs.find_due_position(shard, context) {
                 return Some(MaintenanceStep::CheckLink(CheckReason::Repair, chain, position));
             }
@@ -332,6 +332,11 @@ impl Archiver {
         })
     }
 
+    /// Without a head, an outdated copy of an upgraded ledger's archive passes every check.
+    fn may_repair_archive(&self, context: &Context) -> bool {
+        self.archive.is_some() && context.feed.archive.head_number > 0
+    }
+
     fn create_scrub_tasks(
         &mut self,
         lineage: Lineage,
@@ -339,7 +344,7 @@ impl Archiver {
         context: &mut Context,
     ) -> Vec<ArchiveWork> {
         // Before the first cut, the node has no block time, and may not know its replicas' objects.
-        if self.archive.is_none() || context.feed.find_block_time_micros().is_none() {
+        if !self.may_repair_archive(context) || context.feed.find_block_time_micros().is_none() {
             return Vec::new();
         }
         let mut shards = BTreeSet::from_iter(replicas.iter().map(Replica::get_shard_id));

@@ -77,7 +77,8 @@ impl BackupSource {
         };
         Some(Self {
             node: *node,
-            lineage: sequencer.find_upload_lineage()?,
+            // Without a head, an outdated copy of an upgraded ledger's archive passes every check.
+            lineage: sequencer.find_upload_lineage().filter(|_| feed.archive.head_number > 0)?,
             is_leader: sequencer.get_status().leader == Some(*node),
             config: Arc::clone(&feed.config),
             archive: Arc::clone(&feed.archive),

@@ -6,7 +6,7 @@ use std::{io, sync::Arc};
 use mergeledger_protocol::archive::{Head, HeadLedger, HeadPosition, LedgerEnd, Seal};
 use mergeledger_storage::{
     ArchiveFailure, HeadWrite, Heads, ObjectStore, StorageError, check_archive_marker,
-    create_archive_marker,
+    check_recorded_objects, create_archive_marker,
 };
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime};
 
@@ -177,6 +177,9 @@ impl HeadAttempt {
             return Ok(());
         }
         check_archive_marker(archive, lineage)?;
+        if recorded.head_number.max(self.written_number) == 0 && !self.is_waived() {
+            check_recorded_objects(archive, lineage, recorded)?;
+        }
         let min_number = if self.is_waived() { 0 } else { recorded.head_number };
         heads.check_newest_number(newest_number, min_number)
     }

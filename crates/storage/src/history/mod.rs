@@ -67,8 +67,8 @@ pub use self::archive::{
     ArchiveStep, ArchiveTask, CatalogWriter, ChainCursor, ChainPosition, ChainWalker,
     DeclarationError, DeletionTask, ExpectedMarkers, HistoryObject, HistoryObjectHeader,
     HistoryObjectId, LinkCheck, LinkState, RecordedChain, check_archive_marker,
-    check_blocks_are_missing, create_archive_marker, create_lineage_directory, declare_blocks_lost,
-    has_verification_marker, record_verification,
+    check_blocks_are_missing, check_recorded_objects, create_archive_marker,
+    create_lineage_directory, declare_blocks_lost, has_verification_marker, record_verification,
 };
 pub use self::checkpoint::Checkpoint;
 use self::file_table::FileTable;

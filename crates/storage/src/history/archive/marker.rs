@@ -2,14 +2,16 @@
 //!
 //! The *marker* is absent from an empty mount point and from another bucket. It is created before the
 //! first head, and never afterwards. An outdated copy has it, but lacks the last recorded head. Every
-//! write, vote and deletion requires both.
+//! write, vote and deletion requires both. The first head after an upgrade requires the last objects.
 
 use std::io;
 
 use bytes::Bytes;
 use mergeledger_protocol::archive::ArchiveState;
-use mergeledger_types::Lineage;
+use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
+use super::name::{HistoryObjectId, RepairKind, RepairListing};
+use super::object::HistoryObject;
 use crate::{ArchiveFailure, Heads, ObjectStore, StorageError};
 
 const CONTENT: &[u8] = b"mergeledger extends this archive only while this object exists.\n";
@@ -74,6 +76,49 @@ impl ExpectedMarkers {
     pub fn check_archive(self, archive: &dyn ObjectStore) -> Result<(), StorageError> {
         check_archive_marker(archive, self.lineage)?;
         Heads { archive, lineage: self.lineage }.check_progress(self.head_number)
+    }
+}
+
+/// Fails for an outdated copy of an archive that has no head yet, because a release up to 0.4.0 wrote it.
+/// Lists all history objects.
+pub fn check_recorded_objects(
+    archive: &dyn ObjectStore,
+    lineage: Lineage,
+    state: &ArchiveState,
+) -> Result<(), StorageError> {
+    for (index, shard) in state.shards.iter().enumerate() {
+        let id =
+            HistoryObjectId { lineage, shard: ShardId(index as u16), first_block: BlockNumber(1) };
+        let inherited_block = state.inherited.last().map(|it| it.last_blocks[index]);
+        let block = shard.recorded.object_block;
+        if block > inherited_block.unwrap_or_default() && !has_block(archive, id, block)? {
+            let message = format!(
+                "the archive is an outdated copy, or has lost the object with block {block}; mount \
+                 the current archive or copy its newer objects, or else run `mergeledger backup \
+                 recreate`"
+            );
+            return Err(create_error(id.format_directory("history"), io::Error::other(message)));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the shard of `id` has an object, a replacement or a loss declaration with `block`.
+fn has_block(
+    archive: &dyn ObjectStore,
+    id: HistoryObjectId,
+    block: BlockNumber,
+) -> Result<bool, StorageError> {
+    let repairs = RepairListing::read(archive, id)?;
+    let kinds = [RepairKind::Replacement, RepairKind::LossDeclaration];
+    if kinds.into_iter().flat_map(|it| repairs.iter_ranges(it)).any(|it| it.contains_block(block)) {
+        return Ok(true);
+    }
+    let first_blocks = id.list_first_blocks(archive)?.into_iter();
+    let Some(first_block) = first_blocks.filter(|&it| it <= block).max() else { return Ok(false) };
+    match HistoryObject::read_header(archive, HistoryObjectId { first_block, ..id }) {
+        Err(error) if error.is_object_loss() => Ok(false),
+        result => Ok(result?.last_block >= block),
     }
 }
 

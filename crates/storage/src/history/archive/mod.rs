@@ -35,7 +35,8 @@ pub use self::inheritance::CatalogWriter;
 pub(super) use self::lookup::{ArchiveSearch, screen_catalog};
 pub use self::loss::{DeclarationError, check_blocks_are_missing, declare_blocks_lost};
 pub use self::marker::{
-    ExpectedMarkers, check_archive_marker, create_archive_marker, create_lineage_directory,
+    ExpectedMarkers, check_archive_marker, check_recorded_objects, create_archive_marker,
+    create_lineage_directory,
 };
 pub use self::name::HistoryObjectId;
 pub use self::object::{HistoryObject, HistoryObjectHeader};
