@@ -30,7 +30,7 @@ Only the last was built.
 - A tail has the blocks in the encoding of history, so writing is a copy. Its name has the length of its directory, which has each section's extent and checksum, the new assets and the last cut.
 - The writer holds no backlog. It reads the shard's history, about 32 MiB at most per tail, and leaves blocks that are over 30 s old to the history objects.
   So after a longer outage, the restorable block rises with those until they reach the tails.
-- The leader lists the tails once per second, reads the new directories for `status`, and deletes what its restore point covers. A rehearsal that misses a deleted tail reads the newer point's history.
+- The leader lists the tails once per second, and [checks the new ones](bug-history-1-status-overstates-restorable-block.md) for `status`. It deletes what [the same archive covers](bug-seals-6-leader-deletes-tails-of-outdated-copy.md). A rehearsal that misses a deleted tail reads the newer point's history.
 - A restore reads all tails before it names its block. Overlapping ones must be equal. The new ledger stores their blocks as its own history, and archives them.
 - Tails extend a restore point, so a new ledger archives its first block at once.
 - `--accept-loss-after` must equal the restored block. With a lower bound, a script could pass 0 and never look.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Context, bail, ensure};
 use mergeledger_archive::Archive;
+use mergeledger_protocol::backup::ExecutionPeriod;
 use mergeledger_types::{BlockNumber, Lineage};
 
 use crate::objects::{BackupObjects, PointName, RestorePoint};
@@ -43,6 +44,37 @@ pub(crate) fn list_gaps(point: &RestorePoint, points: &[RestorePoint]) -> Vec<Ra
     gaps.retain(|gap| gap.start <= origin.restored_block);
     gaps.push(origin.get_gap());
     gaps
+}
+
+/// Returns the periods of the ledger of `point` and of its ancestors, through `last_block`.
+pub(crate) fn list_execution_periods(
+    point: &RestorePoint,
+    points: &[RestorePoint],
+    last_block: BlockNumber,
+) -> Vec<ExecutionPeriod> {
+    let (mut periods, end_block) = (list_earlier_periods(point, points), last_block + 1);
+    periods.extend(point.replay_start_block.map(|start_block| ExecutionPeriod {
+        blocks: start_block + 1..end_block,
+        shard_count: point.get_shard_count(),
+    }));
+    periods.iter_mut().for_each(|it| it.blocks.end = it.blocks.end.min(end_block));
+    periods.retain(|period| !period.blocks.is_empty());
+    periods
+}
+
+/// A restore by a release up to 0.5.0 has recorded none, so the backup of its origin supplies them.
+pub(crate) fn list_earlier_periods(
+    point: &RestorePoint,
+    points: &[RestorePoint],
+) -> Vec<ExecutionPeriod> {
+    let Some(origin) = point.origin.filter(|_| point.earlier_periods.is_empty()) else {
+        return point.earlier_periods.clone();
+    };
+    let parent = points.iter().rfind(|other| {
+        other.lineage == origin.lineage
+            && other.origin.is_none_or(|earlier| earlier.base_block < origin.base_block)
+    });
+    parent.map_or(Vec::new(), |it| list_execution_periods(it, points, origin.restored_block))
 }
 
 /// Without `lineage`, the archive must have a single ledger: a successor may be only a trial.
@@ -117,6 +149,7 @@ mod tests {
             inherited: Vec::new(),
             checkpoints: None,
             replay_start_block: None,
+            earlier_periods: Vec::new(),
             legacy_end_block: None,
             suspension_periods: Vec::new(),
             block_interval: Default::default(),
@@ -143,6 +176,28 @@ mod tests {
         check_result(select_lineage(&points, None), Some("choose one with --lineage"));
         check_result(select_lineage(&points, Some(Lineage(9))), Some("lineage 0000000000000009"));
         check_result(select_lineage(&[], None), Some("no restore point"));
+    }
+
+    /// seals-3
+    #[test]
+    fn periods_come_from_the_point_or_else_from_the_backups_of_its_ancestors() {
+        let mut points = [
+            create_point(1, 60, None),
+            create_point(2, 1030, Some((1, 50))),
+            create_point(3, 2020, Some((2, 1020))),
+        ];
+        for (point, start_block) in points.iter_mut().zip([9, 1000, 2000]) {
+            point.replay_start_block = Some(BlockNumber(start_block));
+        }
+        let list_blocks = |point, points, last_block| {
+            let periods = list_execution_periods(point, points, BlockNumber(last_block));
+            Vec::from_iter(periods.iter().map(|it| (it.blocks.start.0, it.blocks.end.0)))
+        };
+        assert_eq!(list_blocks(&points[2], &points, 2005), [(10, 51), (1001, 1021), (2001, 2006)]);
+        assert_eq!(list_blocks(&points[2], &points[1..], 2000), [(1001, 1021)]);
+        let earlier_periods = list_earlier_periods(&points[2], &points);
+        let point = RestorePoint { earlier_periods, ..points[2].clone() };
+        assert_eq!(list_blocks(&point, &[], 40), [(10, 41)]);
     }
 
     #[test]

@@ -128,7 +128,7 @@ impl<'a> ShardHistory<'a> {
     }
 
     /// Returns the first block of the object that has `block`, or `block` if no object can.
-    fn find_object_start(&self, block: BlockNumber) -> anyhow::Result<BlockNumber> {
+    pub fn find_object_start(&self, block: BlockNumber) -> anyhow::Result<BlockNumber> {
         if block.0 <= 1 || block > self.get_end().object_block {
             return Ok(block);
         }

@@ -1,4 +1,4 @@
-//! The objects below `ID/backup/`: restore points, checkpoints, and the state of the audit.
+//! The objects below `ID/backup/`: restore points, checkpoints, and the audit's state and result.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -6,12 +6,11 @@ use anyhow::ensure;
 use mergeledger_archive::{Archive, ArchiveError, ObjectEntry};
 use mergeledger_protocol::archive::{ArchivePosition, CheckpointId, InheritedHistory};
 use mergeledger_protocol::audit_log::AuditLog;
-use mergeledger_protocol::backup::Origin;
+use mergeledger_protocol::backup::{ExecutionPeriod, Origin};
 use mergeledger_protocol::config::{Asset, ClusterConfig};
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{
-    ArchiveFailure, StorageError, append_object_trailer, check_archive_marker, record_verification,
-    verify_object_trailer,
+    ArchiveFailure, StorageError, append_object_trailer, record_verification, verify_object_trailer,
 };
 use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -57,6 +56,9 @@ pub struct RestorePoint {
     pub checkpoints: Option<BTreeMap<ShardId, Vec<CheckpointId>>>,
     /// See [`ClusterConfig::find_replay_start_block`].
     pub replay_start_block: Option<BlockNumber>,
+    /// See [`ClusterConfig::earlier_periods`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_periods: Vec<ExecutionPeriod>,
     /// See [`ClusterConfig::find_legacy_end_block`]. `None` in a release before 0.5.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub legacy_end_block: Option<BlockNumber>,
@@ -106,6 +108,7 @@ impl RestorePoint {
             inherited: Vec::new(),
             checkpoints: None,
             replay_start_block: config.find_replay_start_block(),
+            earlier_periods: config.earlier_periods.clone(),
             legacy_end_block: Some(config.find_legacy_end_block()),
             suspension_periods: Vec::from_iter(config.unrestorable_blocks.iter().map(|blocks| {
                 SuspensionPeriod { first_block: blocks.start, end_block: Some(blocks.end) }
@@ -218,19 +221,20 @@ impl BackupObjects<'_> {
 
     /// The state only saves requests, so a missing or corrupt one counts as the default.
     pub fn read_audit_state<T: DeserializeOwned + Default>(self) -> anyhow::Result<T> {
-        self.read_value(&self.format_audit_name()).or_else(|error| {
-            let is_missing = matches!(error.downcast_ref(), Some(ArchiveError::NotFound(_)));
-            (is_missing || error.is::<CorruptObject>()).then(T::default).ok_or(error)
-        })
+        self.read_value_or_default(&self.format_audit_name())
     }
 
     pub fn write_audit_state(self, state: &impl Serialize) -> anyhow::Result<()> {
-        check_archive_marker(self.archive, self.id)?;
-        let name = self.format_audit_name();
-        Ok(self.archive.overwrite_object(
-            &name,
-            append_object_trailer(&name, extensible::encode(state)).into(),
-        )?)
+        self.overwrite_value(&self.format_audit_name(), state)
+    }
+
+    /// Returns the highest block that a leader may have reported as restorable, or 0 without that record.
+    pub fn read_reported_block(self) -> anyhow::Result<BlockNumber> {
+        self.read_value_or_default(&self.format_reported_block_name())
+    }
+
+    pub fn write_reported_block(self, block: BlockNumber) -> anyhow::Result<()> {
+        self.overwrite_value(&self.format_reported_block_name(), &block)
     }
 
     pub fn write_point(self, point: &RestorePoint) -> anyhow::Result<()> {
@@ -306,6 +310,10 @@ impl BackupObjects<'_> {
         format!("{}/backup/audit", self.id)
     }
 
+    fn format_reported_block_name(self) -> String {
+        format!("{}/backup/reported-block", self.id)
+    }
+
     /// Omits the objects for whose path below `directory` `parse_name` returns `None`.
     pub fn list_entries<T>(
         self,
@@ -322,6 +330,18 @@ impl BackupObjects<'_> {
     fn read_value<T: DeserializeOwned>(self, name: &str) -> anyhow::Result<T> {
         Ok(extensible::decode(&self.read_object(name)?)
             .map_err(|error| CorruptObject::new(name, error))?)
+    }
+
+    fn read_value_or_default<T: DeserializeOwned + Default>(self, name: &str) -> anyhow::Result<T> {
+        self.read_value(name).or_else(|error| {
+            let is_missing = matches!(error.downcast_ref(), Some(ArchiveError::NotFound(_)));
+            (is_missing || error.is::<CorruptObject>()).then(T::default).ok_or(error)
+        })
+    }
+
+    fn overwrite_value(self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        let bytes = append_object_trailer(name, extensible::encode(value));
+        Ok(self.archive.overwrite_object(name, bytes.into())?)
     }
 
     fn read_object(self, name: &str) -> anyhow::Result<Vec<u8>> {

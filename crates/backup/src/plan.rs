@@ -15,7 +15,7 @@ use mergeledger_types::{BlockNumber, ClusterId, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::list_gaps;
+use crate::catalog::{list_execution_periods, list_gaps};
 use crate::checkpoints::ConfirmedCheckpoints;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
@@ -175,6 +175,7 @@ pub fn plan_restore(
         earlier_gaps,
         unrestorable_blocks,
         legacy_end_block: point.legacy_end_block,
+        earlier_periods: list_execution_periods(point, points, restored_block),
         supply_differences: Vec::new(),
     };
     let plan = extensible::encode(&plan);

@@ -68,7 +68,8 @@ pub(crate) fn replay_outcomes(
     hash_seed: HashSeed,
     report_progress: impl Fn(u64) + Sync,
 ) -> anyhow::Result<UsageReplay> {
-    let mut replay = Replay::new(plan.list_checkpoint_blocks(), targets, hash_seed);
+    let mut replay = Replay::new(plan.list_checkpoint_blocks(), targets, hash_seed)
+        .with_earlier_periods(plan.point.earlier_periods.clone());
     if plan.supply.uses_history {
         replay = replay.with_supply_from_history();
     }

@@ -12,7 +12,9 @@ use mergeledger_protocol::archive::ShardBlocks;
 use mergeledger_storage::Heads;
 use mergeledger_types::{BlockNumber, ClusterId};
 
-use crate::catalog::{check_target_block, list_backups, list_gaps, select_lineage};
+use crate::catalog::{
+    check_target_block, list_backups, list_earlier_periods, list_gaps, select_lineage,
+};
 use crate::fence::HeadWatch;
 use crate::loss::UnacceptedLoss;
 use crate::objects::RestorePoint;
@@ -85,7 +87,8 @@ impl RestoreSource {
         check_target_block((&newest.point, newest.block), &points, block)
             .with_context(describe_failure)?;
         let mut sources = Vec::new();
-        for end in ends {
+        for mut end in ends {
+            end.point.earlier_periods = list_earlier_periods(&end.point, &points);
             let source = Self::new(&archive, &end.point, block.min(end.block))?;
             let tail_errors = if target.block.is_none() { end.errors } else { Vec::new() };
             sources.push(Self { points: points.clone(), tail_errors, ..source });

@@ -1,5 +1,5 @@
 //! A running node's part of the backup. The sequencer's leader writes and audits restore points, and
-//! every replica may upload the checkpoint that it has written for itself.
+//! any node writes an overdue one. Every replica may upload the checkpoint that it has written for itself.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
@@ -16,7 +16,7 @@ use crate::audit::AuditSchedule;
 use crate::checkpoint_uploads::CheckpointUploads;
 use crate::objects::{BackupObjects, PointName, RestorePoint};
 use crate::repairs::select_losses;
-use crate::tails::Tails;
+use crate::tails::{TailAudit, TailDeletion};
 
 /// Besides the first of each hour. A reader that has listed the newest one has time to read it.
 const RECENT_POINT_COUNT: usize = 8;
@@ -25,17 +25,27 @@ const SECONDS_PER_HOUR: u64 = 3600;
 /// A node looks for lost checkpoints and declared losses this often, and for each requested backup.
 const LISTING_INTERVAL: Duration = Duration::from_secs(600);
 
+/// A node that does not lead looks for an overdue restore point this often, in block time.
+const POINT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
 pub struct Uploader {
     archive: Archive,
     audit_archive: Archive,
     status: BackupStatus,
     /// Those that this process has written and will delete, oldest first.
     expiring_points: VecDeque<PointName>,
+    /// Of the last point that this process has written.
+    last_point_seconds: u64,
+    /// The last cut and the complete block, when this node last looked for an overdue point.
+    last_point_check: Option<(BlockNumber, BlockNumber)>,
     checkpoints: CheckpointUploads,
     /// The last one that this node has written since it became the leader.
     last_point: Option<RestorePoint>,
     audits: Option<AuditSchedule>,
-    tails: Tails,
+    tail_audit: TailAudit,
+    tail_deletion: TailDeletion,
+    /// The last value of [`BackupObjects::write_reported_block`] since this node became the leader.
+    recorded_block: Option<BlockNumber>,
     repair_requests: Vec<(ShardId, BlockNumber)>,
     /// The time of the last listing, and the requested block at that time.
     last_listing: Option<(Instant, BlockNumber)>,
@@ -54,10 +64,14 @@ impl Uploader {
             archive,
             status,
             expiring_points: VecDeque::new(),
+            last_point_seconds: 0,
+            last_point_check: None,
             checkpoints: CheckpointUploads::default(),
             last_point: None,
             audits: None,
-            tails: Tails::default(),
+            tail_audit: TailAudit::default(),
+            tail_deletion: TailDeletion::default(),
+            recorded_block: None,
             repair_requests: Vec::new(),
             last_listing: None,
             last_lost_block: BlockNumber(0),
@@ -97,10 +111,13 @@ impl Uploader {
             self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
         let tails = self.update_tails(source);
         self.poll_audits(source);
+        let publication = self.publish_restorable_block(source);
         let has_more_work = matches!(checkpoint, Ok(true))
             || self.status.audit.is_some_and(|audit| audit.is_serving_request);
-        let error = point.and(checkpoint).and(tails).err().map(|error| format!("{error:#}"));
-        let error = error.or_else(|| self.audits.as_ref()?.find_error());
+        let result = point.and(checkpoint).and(tails).and(publication);
+        let error = (result.err().map(|error| format!("{error:#}")))
+            .or_else(|| self.audits.as_ref()?.find_error())
+            .or_else(|| self.tail_audit.error.clone().or(self.tail_deletion.error.clone()));
         if let (Some(error), None) = (&error, &self.status.error) {
             tracing::warn!(%error, "cannot extend the backup");
         }
@@ -113,26 +130,42 @@ impl Uploader {
         let Some(point) = self.last_point.as_ref().filter(|_| source.is_leader) else {
             return Ok(());
         };
-        self.tails.update_listing(&self.archive, point)?;
-        self.tails.delete_covered_tails(&self.archive)
+        let markers = ExpectedMarkers::new(source.lineage, &source.archive);
+        self.tail_deletion.poll_round(&self.archive, markers, point);
+        self.tail_audit.audit_tails(&self.archive, point)
     }
 
     fn poll_audits(&mut self, source: &BackupSource) {
         if !source.is_leader {
-            (self.last_point, self.audits, self.tails) = Default::default();
+            (self.last_point, self.audits, self.recorded_block) = Default::default();
+            (self.tail_audit, self.tail_deletion) = Default::default();
         }
         if let Some(point) = &self.last_point {
             let audits = self
                 .audits
                 .get_or_insert_with(|| AuditSchedule::new(self.audit_archive.clone(), source));
-            audits.set_tail_block(self.tails.find_complete_block(point));
-            self.repair_requests =
-                audits.poll_audit(&self.tails.extend_point(point), source.archive.requested_block);
+            audits.set_tail_block(self.tail_audit.block);
+            audits.set_head_number(source.archive.head_number);
+            let point = self.tail_audit.tails.extend_point(point);
+            self.repair_requests = audits.poll_audit(&point, source.archive.requested_block);
         }
+        self.status.audit = self.audits.as_ref().map(AuditSchedule::get_status);
+    }
+
+    /// Reports a higher block only once the archive has it on record, for `backup verify`.
+    fn publish_restorable_block(&mut self, source: &BackupSource) -> anyhow::Result<()> {
         let PointName { block, time_seconds } =
             self.audits.as_ref().map(AuditSchedule::get_restorable_point).unwrap_or_default();
+        if block > self.recorded_block.unwrap_or_default() {
+            let objects = BackupObjects { archive: &self.archive, id: source.lineage };
+            Self::check_marker(objects, source)?;
+            let old_block =
+                self.recorded_block.map_or_else(|| objects.read_reported_block(), Ok)?;
+            objects.write_reported_block(block.max(old_block))?;
+            self.recorded_block = Some(block.max(old_block));
+        }
         (self.status.restorable_block, self.status.restorable_time_seconds) = (block, time_seconds);
-        self.status.audit = self.audits.as_ref().map(AuditSchedule::get_status);
+        Ok(())
     }
 
     fn find_min_checkpoint_block(&self, source: &BackupSource) -> Option<BlockNumber> {
@@ -158,8 +191,13 @@ impl Uploader {
     fn upload_point(&mut self, source: &BackupSource) -> anyhow::Result<()> {
         let BackupSource { lineage, config, archive, last_cut, .. } = source;
         let block = archive.find_complete_block();
-        let last_name = self.last_point.as_ref().map(RestorePoint::get_name).unwrap_or_default();
-        if !source.is_leader || block <= last_name.block || !Self::is_replayable(source, block)? {
+        let is_due = match source.is_leader {
+            true => {
+                block > self.last_point.as_ref().map(RestorePoint::get_block).unwrap_or_default()
+            }
+            false => self.is_point_overdue(source)?,
+        };
+        if !is_due || !Self::is_replayable(source, block)? {
             return Ok(());
         }
         let shards = config.get_shard_count().iter_shards();
@@ -187,7 +225,10 @@ impl Uploader {
         Self::check_marker(objects, source)?;
         objects.write_point(&point)?;
 
-        if name.time_seconds / SECONDS_PER_HOUR == last_name.time_seconds / SECONDS_PER_HOUR {
+        let last_seconds = std::mem::replace(&mut self.last_point_seconds, name.time_seconds);
+        if name.time_seconds / SECONDS_PER_HOUR == last_seconds / SECONDS_PER_HOUR
+            && self.expiring_points.back().is_none_or(|last| last.block < name.block)
+        {
             self.expiring_points.push_back(name);
         }
         self.last_point = Some(point);
@@ -199,6 +240,22 @@ impl Uploader {
             tracing::debug!(%error, "cannot delete a superseded restore point");
         }
         Ok(())
+    }
+
+    /// Tails leave old blocks to the history objects, which a restore reads only through a point. So
+    /// the backup would end for as long as the leader cannot write one.
+    fn is_point_overdue(&mut self, source: &BackupSource) -> anyhow::Result<bool> {
+        let (cut_block, interval) =
+            (source.last_cut.block, source.count_blocks(POINT_CHECK_INTERVAL));
+        if self.last_point_check.is_some_and(|(block, _)| cut_block < block + interval) {
+            return Ok(false);
+        }
+        let check = (cut_block, source.archive.find_complete_block());
+        let Some((_, expected_block)) = self.last_point_check.replace(check) else {
+            return Ok(false);
+        };
+        let names = BackupObjects { archive: &self.archive, id: source.lineage }.list_points()?;
+        Ok(names.last().copied().unwrap_or_default().block < expected_block)
     }
 
     pub(crate) fn check_marker(

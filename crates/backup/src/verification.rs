@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use mergeledger_archive::Archive;
 use mergeledger_executor::{HashSeed, ReplayError};
 use mergeledger_protocol::archive::ShardBlocks;
-use mergeledger_storage::{ChainCursor, HistoryObjectId};
+use mergeledger_storage::{ChainCursor, Heads, HistoryObjectId};
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::Serialize;
 
+use crate::catalog::{list_backups, select_lineage};
 use crate::history::ShardHistory;
-use crate::objects::CorruptObject;
+use crate::objects::{BackupObjects, CorruptObject};
 use crate::parallel::map_in_parallel;
 use crate::plan::{Plan, RestoreTarget};
 use crate::repairs::{describe_needed_loss, find_needed_loss, request_object_audit};
@@ -30,11 +31,24 @@ pub struct Verification {
     pub block: BlockNumber,
     /// Empty if `block` is the target's.
     pub errors: Vec<String>,
-    /// The missing, corrupt or conflicting tails that have a block after the default target.
+    /// The missing, corrupt or conflicting objects without which the default target would be later.
     pub tail_errors: Vec<String>,
     pub declared_losses: Vec<ShardBlocks>,
     #[serde(skip)]
     unreadable_objects: Vec<HistoryObjectId>,
+}
+
+impl Verification {
+    /// Adds an error if the default target precedes `reported_block`, and no other error explains that.
+    pub fn require_reported_block(&mut self, reported_block: BlockNumber) {
+        if self.block < reported_block && self.errors.is_empty() && self.tail_errors.is_empty() {
+            self.tail_errors.push(format!(
+                "block {reported_block} was reported as restorable, but the archive lacks a tail or \
+                 a restore point after block {}; it may be an incomplete or outdated copy",
+                self.block
+            ));
+        }
+    }
 }
 
 /// `report_progress` gets the number of blocks that were read, and that of all, over all shards.
@@ -42,6 +56,8 @@ pub fn verify_backup(
     target: &RestoreTarget,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> anyhow::Result<Verification> {
+    // A running ledger raises this block, so it is read before the objects.
+    let reported_block = find_reported_block(target)?;
     let sources = RestoreSource::list_candidates(target)?;
     let mut verification = sources[0].verify_objects(&report_progress)?;
     for source in &sources[1..] {
@@ -60,7 +76,22 @@ pub fn verify_backup(
     if verification.block == verification.target_block {
         verification.errors.clear();
     }
+    verification.require_reported_block(reported_block);
     Ok(verification)
+}
+
+/// Returns the highest block that the archive has on record as restorable, or 0 if `target` has a block.
+fn find_reported_block(target: &RestoreTarget) -> anyhow::Result<BlockNumber> {
+    let archive = &Archive::open(&target.url)?;
+    let points = Vec::from_iter(list_backups(archive)?.into_iter().map(|it| it.newest_point));
+    let (Ok(lineage), None) = (select_lineage(&points, target.lineage), target.block) else {
+        return Ok(BlockNumber(0));
+    };
+    // Release 0.5.0 has recorded only this block. A sealed ledger's last block does not exceed it.
+    let head = Heads { archive, lineage }.find_newest_intact_head()?;
+    let audited_block = head.and_then(|head| head.ledger).map(|it| it.archive.audited_block);
+    let reported_block = BackupObjects { archive, id: lineage }.read_reported_block()?;
+    Ok(reported_block.max(audited_block.unwrap_or_default()))
 }
 
 impl RestoreSource {

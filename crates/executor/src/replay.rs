@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use mergeledger_protocol::DecodeError;
+use mergeledger_protocol::backup::ExecutionPeriod;
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, BodyView, DecidedBlock, Limits, LimitsPatch,
     PaymentId, ShardCount, ShardId,
@@ -52,6 +53,7 @@ pub struct Replay {
     /// Indexed by target shard; `None` for those that are not computed.
     targets: Vec<Option<Target>>,
     updates: Vec<Update>,
+    earlier_periods: Vec<ExecutionPeriod>,
 }
 
 struct Target {
@@ -76,6 +78,8 @@ struct Update {
     timestamp_micros: u64,
     /// The position of the update's shard in the block's rotation.
     rank: u16,
+    /// `rank` is then that of the ancestor which has executed the block.
+    has_earlier_period: bool,
     id: PaymentId,
     patch: LimitsPatch,
 }
@@ -114,7 +118,13 @@ impl Replay {
             true => vec![BlockNumber(0); checkpoint_blocks.len()],
             false => checkpoint_blocks.clone(),
         };
-        Self { checkpoint_blocks, supply_blocks, seed, targets, updates: Vec::new() }
+        let (updates, earlier_periods) = Default::default();
+        Self { checkpoint_blocks, supply_blocks, seed, targets, updates, earlier_periods }
+    }
+
+    /// Orders the updates in the blocks of the source ledger's ancestors. Must precede all outcomes.
+    pub fn with_earlier_periods(self, earlier_periods: Vec<ExecutionPeriod>) -> Self {
+        Self { earlier_periods, ..self }
     }
 
     /// Takes no supply from the checkpoints, so all outcomes since block 1 must be applied.
@@ -266,8 +276,8 @@ impl Replay {
         Ok(())
     }
 
-    /// Ends the first pass. Unless a block follows `start_block`, its updates of one account may have
-    /// applied in any order.
+    /// Ends the first pass. Unless a block follows `start_block` or is in an earlier period, its updates
+    /// of one account may have applied in any order.
     pub fn apply_limit_updates(
         mut self,
         start_block: Option<BlockNumber>,
@@ -294,9 +304,22 @@ impl Replay {
         match *body {
             Body::UpdateAccount { account, patch } => {
                 if self.find_target(block, account).is_some() {
-                    let first_shard = compute_first_shard(self.get_source_count(), block);
-                    let rank = source.0.wrapping_sub(first_shard.0);
-                    self.updates.push(Update { account, block, timestamp_micros, rank, id, patch });
+                    let period = self.earlier_periods.iter().find(|it| it.blocks.contains(&block));
+                    let (shard_count, shard) = match period {
+                        Some(it) => (it.shard_count, it.shard_count.get_payment_shard(id)),
+                        None => (self.get_source_count(), source),
+                    };
+                    let rank = shard.0.wrapping_sub(compute_first_shard(shard_count, block).0);
+                    let has_earlier_period = period.is_some();
+                    self.updates.push(Update {
+                        account,
+                        block,
+                        timestamp_micros,
+                        rank,
+                        has_earlier_period,
+                        id,
+                        patch,
+                    });
                 }
             }
             Body::CreateAccount { .. } | Body::OpenAccount(_) => {
@@ -476,7 +499,7 @@ fn apply_updates(
     let mut end = 0;
     for block_updates in updates.chunk_by(|left, right| left.block == right.block) {
         end += block_updates.len();
-        let Update { block, timestamp_micros, .. } = block_updates[0];
+        let Update { block, timestamp_micros, has_earlier_period, .. } = block_updates[0];
         let new_limits = block_updates.iter().fold(old_limits, apply_update);
         let changes_result = |update| {
             updates[end..].iter().fold(apply_update(limits, update), apply_update) != limits
@@ -486,6 +509,7 @@ fn apply_updates(
                 )
         };
         if start_block.is_none_or(|start_block| block <= start_block)
+            && !has_earlier_period
             && block_updates.len() > 1
             && block_updates.iter().any(changes_result)
         {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use mergeledger_types::{AssetId, BlockNumber, Lineage};
+use mergeledger_types::{AssetId, BlockNumber, Lineage, ShardCount};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveState;
@@ -46,6 +46,14 @@ impl ClusterConfig {
     }
 }
 
+/// Blocks that an ancestor of a restored ledger has executed. Within each, updates of one account have
+/// applied in an order that follows from their IDs and `shard_count`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionPeriod {
+    pub blocks: Range<BlockNumber>,
+    pub shard_count: ShardCount,
+}
+
 /// Extends [`Origin`], whose encoding is fixed. Only the nodes that took part in the restore have it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginDetails {
@@ -57,6 +65,8 @@ pub struct OriginDetails {
     /// See [`crate::config::ClusterConfig::origin_legacy_end_block`].
     #[serde(default)]
     pub legacy_end_block: Option<BlockNumber>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_periods: Vec<ExecutionPeriod>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.
     #[serde(default)]
     pub supply_differences: Vec<(AssetId, i64)>,

@@ -8,7 +8,7 @@ use mergeledger_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::audit_log::AuditLog;
-use crate::backup::Origin;
+use crate::backup::{ExecutionPeriod, Origin};
 use crate::early_cuts::{IntervalActivation, count_intervals};
 use crate::index::{IndexerList, IndexerRecord};
 use crate::placement::order_shards;
@@ -72,6 +72,9 @@ pub struct ClusterConfig {
     /// [`Self::find_legacy_end_block`] of the ledger of `origin`, unless its backup predates 0.5.0.
     #[serde(default)]
     pub origin_legacy_end_block: Option<BlockNumber>,
+    /// Of the ledgers before the restore, ascending. Releases up to 0.5.0 did not record them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_periods: Vec<ExecutionPeriod>,
     /// The highest ID of a removed node. No such ID can be reused.
     #[serde(default)]
     pub max_removed_node: Option<NodeId>,
@@ -248,6 +251,7 @@ impl ClusterConfig {
             earlier_gaps: Vec::new(),
             unrestorable_blocks: Vec::new(),
             origin_legacy_end_block: None,
+            earlier_periods: Vec::new(),
             max_removed_node: None,
             max_open_holds_per_shard: None,
             min_block_intervals: Vec::new(),

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use mergeledger_archive::{Archive, ObjectEntry};
+use mergeledger_storage::ExpectedMarkers;
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
 use self::chain::{ChainAudit, ChainBreak, Span};
@@ -52,7 +53,8 @@ struct ShardAudit {
 /// Keeps what earlier audits have verified.
 struct Auditor {
     archive: Archive,
-    lineage: Lineage,
+    /// An outdated copy is audited, because a restore would read it, but is not changed.
+    markers: ExpectedMarkers,
     /// Indexed by shard. Empty before the first audit.
     shards: Vec<Mutex<ShardAudit>>,
     /// The spans are in the archive too, for the next leader.
@@ -71,7 +73,7 @@ impl Auditor {
         let verifier = VersionVerifier::new(&archive);
         Self {
             archive,
-            lineage,
+            markers: ExpectedMarkers { lineage, head_number: 0 },
             shards,
             saved_span_count,
             verified_checkpoints,
@@ -83,7 +85,7 @@ impl Auditor {
     }
 
     fn get_objects(&self) -> BackupObjects<'_> {
-        BackupObjects { archive: &self.archive, id: self.lineage }
+        BackupObjects { archive: &self.archive, id: self.markers.lineage }
     }
 
     fn lock_shard(&self, index: usize) -> MutexGuard<'_, ShardAudit> {
@@ -98,6 +100,7 @@ impl Auditor {
     ) -> anyhow::Result<AuditReport> {
         let shards = Vec::from_iter(point.get_shard_count().iter_shards());
         self.load_spans(shards.len())?;
+        self.verifier.writes_markers = self.markers.check_archive(&self.archive).is_ok();
         (0..shards.len()).for_each(|index| self.lock_shard(index).is_reread_due |= is_requested);
         let repairs = list_repairs(&self.archive, point)?;
         let losses = &select_losses(&repairs);
@@ -251,7 +254,9 @@ impl Auditor {
         else {
             return result.map(Some);
         };
-        if self.archive.delete_object(name).is_err() {
+        if self.markers.check_archive(&self.archive).is_err()
+            || self.archive.delete_object(name).is_err()
+        {
             return result.map(Some);
         }
         tracing::warn!(object_name = name, "deleted a corrupt archive object");
@@ -278,6 +283,7 @@ impl Auditor {
             Vec::from_iter((0..self.shards.len()).map(|it| self.lock_shard(it).spans.clone()));
         let span_count = count_full_spans(&spans);
         if std::mem::replace(&mut self.saved_span_count, span_count) != span_count
+            && self.markers.check_archive(&self.archive).is_ok()
             && let Err(error) = self.get_objects().write_audit_state(&spans)
         {
             tracing::warn!(%error, "cannot save the audit; the next leader repeats it");

@@ -46,6 +46,7 @@ pub(crate) struct AuditSchedule {
     restorable: PointName,
     /// The last block that the tails complete.
     tail_block: BlockNumber,
+    head_number: u64,
 }
 
 impl AuditSchedule {
@@ -70,11 +71,17 @@ impl AuditSchedule {
             audited_block: None,
             restorable: PointName::default(),
             tail_block: BlockNumber(0),
+            head_number: 0,
         }
     }
 
     pub fn set_tail_block(&mut self, block: BlockNumber) {
         self.tail_block = block;
+    }
+
+    /// Later audits change only an archive that has the head `number`.
+    pub fn set_head_number(&mut self, number: u64) {
+        self.head_number = number;
     }
 
     /// `point` is the last one that this node has written. Returns the blocks that need a repair.
@@ -98,6 +105,7 @@ impl AuditSchedule {
             self.auditor.take_if(|_| is_requested || self.due_time <= Instant::now())
         {
             let (block, point) = (point.get_block(), point.clone());
+            auditor.markers.head_number = self.head_number;
             let thread = thread::spawn(move || {
                 let result = auditor.audit_point(&point, is_requested);
                 (auditor, result)

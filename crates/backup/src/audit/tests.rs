@@ -372,3 +372,43 @@ fn restore_loads_only_a_checkpoint_that_the_point_or_the_head_names() {
     let error = create_plan().read_checkpoint(&archive, shard).unwrap_err().to_string();
     assert!(error.contains("not the checkpoint that the replicas have confirmed"), "{error}");
 }
+
+/// seals-6
+#[test]
+fn audit_changes_nothing_in_an_outdated_copy() {
+    let (directory, archive) = create_archive();
+    let point = write_chain(&archive, 260);
+    let objects = BackupObjects { archive: &archive, id: LINEAGE };
+    for (block, byte_count) in [(2, 1 << 20), (3, 1)] {
+        objects.write_checkpoint(ShardId(0), BlockNumber(block), vec![0; byte_count]).unwrap();
+    }
+    let list_objects = || archive.list_objects(&LINEAGE.to_string()).unwrap();
+    let mut auditor = Auditor::new(archive.clone(), LINEAGE);
+    auditor.markers.head_number = 1;
+    corrupt_silently(
+        &directory.path().join(&objects.list_checkpoint_entries(ShardId(0)).unwrap()[1].1.name),
+    );
+    let expected_objects = list_objects();
+    assert!(auditor.audit_point(&point, false).is_err());
+    assert_eq!(list_objects(), expected_objects);
+}
+
+/// seals-8
+#[test]
+fn verification_fails_below_the_audited_block_of_the_newest_head() {
+    use mergeledger_protocol::archive::{Head, HeadLedger};
+
+    let (_directory, archive) = create_archive();
+    let [_, point] = [2, 4].map(|block_count| write_chain(&archive, block_count));
+    let mut ledger = HeadLedger::default();
+    ledger.archive.audited_block = point.get_block();
+    let heads = mergeledger_storage::Heads { archive: &archive, lineage: LINEAGE };
+    heads.create_head(1, &Head { ledger: Some(ledger), seal: None }).unwrap();
+    let count_errors = |block| {
+        let target = crate::RestoreTarget::new(archive.get_url().clone(), None, block);
+        crate::verify_backup(&target, |_, _| ()).unwrap().tail_errors.len()
+    };
+    assert_eq!(count_errors(None), 0);
+    BackupObjects { archive: &archive, id: LINEAGE }.delete_point(point.get_name()).unwrap();
+    assert_eq!([None, Some(BlockNumber(2))].map(count_errors), [1, 0]);
+}

@@ -10,11 +10,16 @@ use mergeledger_storage::{has_verification_marker, record_verification};
 pub(super) struct VersionVerifier {
     paced_archive: Archive,
     rate_lock: Mutex<()>,
+    pub writes_markers: bool,
 }
 
 impl VersionVerifier {
     pub fn new(archive: &Archive) -> Self {
-        Self { paced_archive: archive.with_pacing(), rate_lock: Mutex::new(()) }
+        Self {
+            paced_archive: archive.with_pacing(),
+            rate_lock: Mutex::new(()),
+            writes_markers: false,
+        }
     }
 
     /// Calls `verify_object`, which must verify all checksums, unless `entry` has a verification marker.
@@ -28,7 +33,11 @@ impl VersionVerifier {
             return Ok(());
         }
         self.wait_for_transfer(version.byte_count);
-        record_verification(archive, name, || verify_object(archive).map(drop))
+        let verify_object = || verify_object(archive).map(drop);
+        match self.writes_markers {
+            true => record_verification(archive, name, verify_object),
+            false => verify_object(),
+        }
     }
 
     pub fn wait_for_transfer(&self, byte_count: u64) {

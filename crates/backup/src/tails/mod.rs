@@ -3,6 +3,8 @@
 //! A tail describes itself, and is found by a listing. It is deleted only once a restore point covers
 //! all of its blocks, so a reader that misses one finds them in the history of the newest point.
 
+mod audit;
+mod deletion;
 mod object;
 #[cfg(test)]
 mod tests;
@@ -15,14 +17,13 @@ use anyhow::anyhow;
 use mergeledger_archive::Archive;
 use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
 
+pub(crate) use self::audit::TailAudit;
+pub(crate) use self::deletion::TailDeletion;
 use self::object::{Section, TailDirectory, TailName, is_object_loss};
 pub use self::writer::TailWriter;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
-
-/// Bounds the duration of one call after deletions have failed for some time.
-const MAX_DELETED_TAIL_COUNT: usize = 4096;
 
 /// The tails of one ledger, as of the last listing.
 #[derive(Default)]
@@ -31,7 +32,6 @@ pub(crate) struct Tails {
     directories: BTreeMap<TailName, TailDirectory>,
     /// The last block of each such tail whose directory is missing or corrupt, with the error.
     unreadable_tails: Vec<(BlockNumber, String)>,
-    covered_names: Vec<TailName>,
 }
 
 /// How far a restore gets with the tails.
@@ -40,13 +40,28 @@ pub struct TailEnd {
     pub block: BlockNumber,
     /// The restore point, with the assets, the audit log and the last cut of the tails.
     pub point: RestorePoint,
-    /// The unusable tails that have a later block.
+    /// The missing or unusable tails that have a later block.
     pub errors: Vec<String>,
 }
 
 impl TailEnd {
     /// Reads and decodes every block that the tails have after `point`.
     pub fn read(archive: &Archive, point: &RestorePoint) -> anyhow::Result<Self> {
+        let (first_end, first_gap) = Self::read_listed_tails(archive, point)?;
+        if first_gap.is_none() || !first_end.errors.is_empty() {
+            return Ok(first_end);
+        }
+        // A listing beside a running ledger can omit a new tail, and have a newer one.
+        let (mut end, gap) = Self::read_listed_tails(archive, point)?;
+        end.errors.extend(gap.filter(|_| end.block <= first_end.block));
+        Ok(end)
+    }
+
+    /// Also describes the first gap that a later tail follows.
+    fn read_listed_tails(
+        archive: &Archive,
+        point: &RestorePoint,
+    ) -> anyhow::Result<(Self, Option<String>)> {
         let tails = Tails::list(archive, point)?;
         let shards = Vec::from_iter(point.get_shard_count().iter_shards());
         let results = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
@@ -54,12 +69,14 @@ impl TailEnd {
             Ok((tails.verify_shard(archive, point, shard, &mut errors)?, errors))
         })?;
         let block = results.iter().map(|result| result.0).min().unwrap_or_default();
+        let mut limiting_shards = shards.iter().zip(&results).filter(|(_, it)| it.0 == block);
+        let gap = limiting_shards.find_map(|(&shard, _)| tails.describe_gap(shard, block));
         let point = tails.extend_point(point);
         let errors = results.into_iter().flat_map(|result| result.1).chain(tails.unreadable_tails);
         let mut errors = Vec::from_iter(errors.filter(|it| it.0 > block).map(|it| it.1));
         errors.sort();
         errors.dedup();
-        Ok(Self { block, point, errors })
+        Ok((Self { block, point, errors }, gap))
     }
 }
 
@@ -76,8 +93,7 @@ impl Tails {
         point: &RestorePoint,
     ) -> anyhow::Result<()> {
         let mut names = BackupObjects { archive, id: point.id }.list_tails()?;
-        let point_block = point.get_block();
-        self.covered_names = names.extract_if(.., |name| name.last_block <= point_block).collect();
+        names.retain(|name| name.last_block > point.get_block());
         self.directories.retain(|name, _| names.binary_search(name).is_ok());
         names.retain(|name| !self.directories.contains_key(name));
         let results = map_in_parallel(&names, REQUEST_THREAD_COUNT, |name| {
@@ -94,13 +110,6 @@ impl Tails {
             }
         }
         Ok(())
-    }
-
-    /// The restore point of the last listing must be in the archive.
-    pub fn delete_covered_tails(&self, archive: &Archive) -> anyhow::Result<()> {
-        let names = &self.covered_names[..self.covered_names.len().min(MAX_DELETED_TAIL_COUNT)];
-        let delete_tail = |name: &TailName| Ok(archive.delete_object(&name.object_name)?);
-        map_in_parallel(names, REQUEST_THREAD_COUNT, delete_tail).map(drop)
     }
 
     /// Returns the block of [`TailEnd::read`], provided that the sections are intact.
@@ -152,6 +161,18 @@ impl Tails {
         read_newest_history(objects, shard, blocks)?.ok_or(error)
     }
 
+    /// Returns `None` unless a tail of `shard` starts after the successor of `last_block`.
+    fn describe_gap(&self, shard: ShardId, last_block: BlockNumber) -> Option<String> {
+        let mut starts = self.list_sections(shard).into_iter().map(|(_, it)| *it.blocks.start());
+        let start = starts.find(|&start| start > last_block + 1)?;
+        Some(format!(
+            "no tail has blocks {} to {} of shard {shard}, although later tails exist; a tail or a \
+             restore point is missing, or the history objects have not caught up after an outage",
+            last_block + 1,
+            start.saturating_sub(1)
+        ))
+    }
+
     /// Returns them by ascending first block.
     fn list_sections(&self, shard: ShardId) -> Vec<(&TailName, &Section)> {
         let directories = self.directories.iter();
@@ -200,13 +221,7 @@ impl Tails {
                     !DecidedBlock::are_equivalent(known.as_ref(), content.as_ref())
                 };
                 if block <= max_block && known_blocks.get(&block).is_some_and(differs) {
-                    let name = &name.object_name;
-                    errors.push((
-                        end,
-                        format!(
-                            "block {block} of shard {shard} differs between {name} and another tail"
-                        ),
-                    ));
+                    errors.push((end, describe_conflict(block, shard, name)));
                     max_block = block.saturating_sub(1);
                 }
                 known_blocks.insert(block, content);
@@ -215,6 +230,10 @@ impl Tails {
         }
         Ok(last_block.min(max_block))
     }
+}
+
+fn describe_conflict(block: BlockNumber, shard: ShardId, name: &TailName) -> String {
+    format!("block {block} of shard {shard} differs between {} and another tail", name.object_name)
 }
 
 fn read_newest_point(objects: BackupObjects) -> anyhow::Result<Option<RestorePoint>> {

@@ -10,7 +10,7 @@ use mergeledger_protocol::audit_log::AuditLogTail;
 use mergeledger_protocol::config::Asset;
 use mergeledger_protocol::extensible;
 use mergeledger_storage::{
-    StorageError, append_object_trailer, decode_tail_section, verify_object_trailer,
+    ObjectVersion, StorageError, append_object_trailer, decode_tail_section, verify_object_trailer,
 };
 use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub(super) struct TailName {
     pub last_block: BlockNumber,
     pub object_name: String,
     directory_bytes: u32,
+    /// An overwritten tail counts as another one.
+    pub version: ObjectVersion,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,12 @@ pub(super) struct Section {
     /// Relative to the end of the directory.
     extent: Range<u64>,
     checksum: u64,
+}
+
+impl Section {
+    pub fn get_byte_count(&self) -> u64 {
+        self.extent.end.saturating_sub(self.extent.start)
+    }
 }
 
 impl TailDirectory {
@@ -93,6 +101,7 @@ impl BackupObjects<'_> {
             last_block,
             object_name: entry.name,
             directory_bytes,
+            version: entry.version,
         })))
     }
 }
@@ -109,13 +118,36 @@ impl TailName {
         archive: &Archive,
         section: &Section,
     ) -> anyhow::Result<Vec<DecidedBlock>> {
-        let [start, end] = [section.extent.start, section.extent.end]
-            .map(|offset| offset.saturating_add(self.directory_bytes.into()));
-        let bytes = archive.read_range(&self.object_name, start..end)?;
+        let bytes = archive.read_range(&self.object_name, self.locate_section(section))?;
         if xxh3_64(&bytes) != section.checksum {
             return Err(self.create_corruption_error("checksum mismatch"));
         }
         decode_tail_section(&bytes).map_err(|error| self.create_corruption_error(error))
+    }
+
+    pub fn has_expected_size(&self, directory: &TailDirectory) -> bool {
+        directory.sections.iter().all(|it| self.locate_section(it).end <= self.version.byte_count)
+    }
+
+    /// Reads the whole tail, and verifies the sections' checksums.
+    pub fn has_intact_sections(
+        &self,
+        archive: &Archive,
+        directory: &TailDirectory,
+    ) -> anyhow::Result<bool> {
+        let bytes = match archive.read_object(&self.object_name).map_err(anyhow::Error::new) {
+            Err(error) if is_object_loss(&error) => return Ok(false),
+            result => result?,
+        };
+        Ok(directory.sections.iter().all(|section| {
+            let Range { start, end } = self.locate_section(section);
+            bytes.get(start as usize..end as usize).map(xxh3_64) == Some(section.checksum)
+        }))
+    }
+
+    fn locate_section(&self, section: &Section) -> Range<u64> {
+        let add_directory = |offset: u64| offset.saturating_add(self.directory_bytes.into());
+        add_directory(section.extent.start)..add_directory(section.extent.end)
     }
 
     fn create_corruption_error(&self, reason: impl ToString) -> anyhow::Error {

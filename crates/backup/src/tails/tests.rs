@@ -7,11 +7,14 @@ use mergeledger_node::{BackupSource, TailReplica};
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveState, ShardArchive};
 use mergeledger_protocol::config::{Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::cut::Cut;
-use mergeledger_storage::{ArchiveTask, MemoryDisk, ShardStore, Store, create_archive_marker};
+use mergeledger_storage::{
+    ArchiveTask, ExpectedMarkers, MemoryDisk, ShardStore, Store, create_archive_marker,
+};
 use mergeledger_types::{
     ActorId, AssetId, Body, ClusterId, Lineage, NodeId, Operation, PaymentId, ShardCount,
 };
 
+use super::deletion::TailDeleter;
 use super::*;
 use crate::plan::Plan;
 
@@ -135,6 +138,38 @@ impl TestLedger {
 
     fn list_tails(&self) -> Tails {
         Tails::list(&self.archive, &self.point).unwrap()
+    }
+
+    /// Gives the sequencer's state the positions of the last point.
+    fn record_positions(&mut self) {
+        let shards = Arc::make_mut(&mut self.source.archive).shards.iter_mut();
+        shards.zip(&self.point.positions).for_each(|(shard, &position)| shard.recorded = position);
+    }
+
+    fn count_tails(&self) -> usize {
+        self.get_objects().list_tails().unwrap().len()
+    }
+
+    fn get_objects(&self) -> BackupObjects<'_> {
+        BackupObjects { archive: &self.archive, id: LINEAGE }
+    }
+
+    fn delete_tails(&self, deleter: &mut TailDeleter, head_number: u64) -> anyhow::Result<()> {
+        let markers = ExpectedMarkers { lineage: LINEAGE, head_number };
+        deleter.delete_covered_tails(&self.archive, markers, &self.point)
+    }
+
+    /// Returns the leader's block, which must equal that of a restore.
+    #[track_caller]
+    fn audit_tails(&self, audit: &mut TailAudit) -> BlockNumber {
+        audit.audit_tails(&self.archive, &self.point).unwrap();
+        assert_eq!(audit.block, self.read_end().block);
+        audit.block
+    }
+
+    fn verify_backup(&self) -> crate::Verification {
+        let target = crate::RestoreTarget::new(self.archive.get_url().clone(), None, None);
+        crate::verify_backup(&target, |_, _| ()).unwrap()
     }
 
     /// Returns the path and the first block of the tail of shard 0 that has `block`.
@@ -264,9 +299,8 @@ fn restore_continues_from_history_after_a_running_ledger_has_deleted_its_tails()
     ledger.assert_blocks_are_read(&started_plan, block);
     ledger.write_point();
     ledger.run_blocks(3, ALL_NODES);
-    ledger.list_tails().delete_covered_tails(&ledger.archive).unwrap();
-    let tails = ledger.list_tails();
-    assert_eq!((tails.covered_names.len(), tails.directories.len()), (0, ALL_NODES.len()));
+    ledger.delete_tails(&mut TailDeleter::default(), 0).unwrap();
+    assert_eq!([ledger.count_tails(), ledger.list_tails().directories.len()], [ALL_NODES.len(); 2]);
     ledger.assert_blocks_are_read(&started_plan, block);
     ledger.assert_blocks_are_read(&new_plan, block);
 }
@@ -281,4 +315,120 @@ fn long_outage_leaves_old_blocks_to_the_history_objects() {
     ledger.write_point();
     ledger.run_blocks(3, ALL_NODES);
     assert_eq!(ledger.read_end().block, ledger.source.last_cut.block);
+}
+
+/// seals-6
+#[test]
+fn tails_stay_in_an_archive_that_lacks_the_head_or_the_point() {
+    let mut ledger = TestLedger::new();
+    ledger.run_blocks(9, ALL_NODES);
+    ledger.write_point();
+    let (tail_count, deleter) = (ledger.count_tails(), &mut TailDeleter::default());
+    let error = ledger.delete_tails(deleter, 1).unwrap_err().to_string();
+    assert!(error.contains("outdated copy"), "{error}");
+    ledger.get_objects().delete_point(ledger.point.get_name()).unwrap();
+    ledger.delete_tails(deleter, 0).unwrap();
+    assert_eq!(ledger.count_tails(), tail_count);
+
+    ledger.get_objects().write_point(&ledger.point).unwrap();
+    ledger.delete_tails(deleter, 0).unwrap();
+    assert_eq!(ledger.count_tails(), 0);
+}
+
+/// seals-6, after `backup recreate`
+#[test]
+fn missing_history_object_retains_only_its_tails_until_it_is_repaired() {
+    let (mut ledger, deleter) = (TestLedger::new(), &mut TailDeleter::default());
+    ledger.run_blocks(9, ALL_NODES);
+    ledger.write_point();
+    let (_, entry) = ledger.get_objects().list_history_objects(ShardId(1)).unwrap().pop().unwrap();
+    let path = ledger.directory.path().join(entry.name);
+    let (tail_count, bytes) = (ledger.count_tails(), fs::read(&path).unwrap());
+    fs::remove_file(&path).unwrap();
+    for _ in 0..3 {
+        ledger.delete_tails(deleter, 0).unwrap();
+        assert_eq!(ledger.count_tails(), tail_count);
+        ledger.run_blocks(9, ALL_NODES);
+        ledger.write_point();
+    }
+    fs::write(path, bytes).unwrap();
+    (0..120).for_each(|_| ledger.delete_tails(deleter, 0).unwrap());
+    assert_eq!(ledger.count_tails(), 0);
+}
+
+/// history-1
+#[test]
+fn reported_block_precedes_a_conflict_between_tails() {
+    let (mut ledger, audit) = (TestLedger::new(), &mut TailAudit::default());
+    ledger.run_blocks(9, ALL_NODES);
+    for (seed, expected_block) in [(0, 13), (1, 8)] {
+        let (last_block, replica) = (ledger.source.last_cut.block, &mut ledger.source.replicas[0]);
+        replica.store = create_shard(ShardId(0), last_block.0, seed);
+        replica.tail_block = BlockNumber(7);
+        ledger.writers[0] = TailWriter::new(ledger.archive.clone());
+        ledger.run_blocks(3, ALL_NODES);
+        assert_eq!(ledger.audit_tails(audit).0, expected_block);
+    }
+    assert!(audit.error.as_ref().unwrap().contains("block 9 of shard 0 differs"));
+}
+
+#[test]
+fn reported_block_precedes_a_tail_with_a_corrupt_section() {
+    let mut ledger = TestLedger::new();
+    ledger.run_blocks(9, ALL_NODES);
+    let (audit, (path, first_block)) = (&mut TailAudit::default(), ledger.find_tail(6));
+    assert_eq!(ledger.audit_tails(audit).0, 10);
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    for content in [&bytes[..bytes.len() - 1], &bytes] {
+        fs::write(&path, content).unwrap();
+        for audit in [&mut *audit, &mut TailAudit::default()] {
+            assert_eq!(ledger.audit_tails(audit) + 1, first_block);
+        }
+    }
+}
+
+/// seals-8
+#[test]
+fn verification_reports_a_missing_tail_that_later_ones_follow() {
+    let mut ledger = TestLedger::new();
+    ledger.run_blocks(9, ALL_NODES);
+    assert_eq!(ledger.verify_backup().tail_errors, [""; 0]);
+    fs::remove_file(ledger.find_tail(6).0).unwrap();
+    let errors = ledger.verify_backup().tail_errors;
+    assert!(errors.concat().contains("no tail has blocks 5 to 7 of shard 0"), "{errors:?}");
+}
+
+/// seals-8
+#[test]
+fn verification_fails_without_the_last_tail_once_a_leader_has_reported_its_block() {
+    let mut ledger = TestLedger::new();
+    ledger.record_positions();
+    ledger.source.is_leader = true;
+    ledger.run_blocks(9, ALL_NODES);
+    let mut uploader = crate::Uploader::new(ledger.archive.clone());
+    while uploader.get_status().restorable_block.0 < 10 {
+        uploader.run_step(&ledger.source);
+        assert_eq!(uploader.get_status().error, None);
+    }
+    assert_eq!(ledger.verify_backup().tail_errors, [""; 0]);
+    fs::remove_file(ledger.find_tail(10).0).unwrap();
+    let errors = ledger.verify_backup().tail_errors;
+    assert!(errors.concat().contains("block 10 was reported as restorable"), "{errors:?}");
+}
+
+/// clocks-10
+#[test]
+fn follower_writes_an_overdue_point_that_joins_history_and_tails() {
+    let mut ledger = TestLedger::new();
+    let mut follower = crate::Uploader::new(ledger.archive.clone());
+    ledger.run_blocks(400, &[]);
+    ledger.write_point();
+    ledger.record_positions();
+    ledger.get_objects().delete_point(ledger.point.get_name()).unwrap();
+    for expected_block in [1, 1, 554] {
+        follower.run_step(&ledger.source);
+        ledger.run_blocks(51, ALL_NODES);
+        assert_eq!(ledger.verify_backup().block.0, expected_block);
+    }
 }

@@ -11,7 +11,7 @@ use crate::backup::{
     SMALL_CLUSTER, back_up_minority, create_backup, get_archive_path, parse_block, read_files,
     restore_cluster, submit_bodies,
 };
-use crate::backup_loss::flip_last_bit;
+use crate::backup_loss::{flip_last_bit, list_objects};
 use crate::harness::{TestCluster, wait_until};
 use crate::ledger_content::LedgerContent;
 
@@ -197,4 +197,29 @@ fn backup_ends_with_the_sequencer_log_although_checkpoints_are_later() {
     let (restored, _) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
     LedgerContent::read(&restored).assert_equal(&content);
     restored.assert_audit_passes();
+}
+
+/// seals-3
+#[test]
+fn conflicting_updates_of_all_ancestors_are_restored_without_checkpoints() {
+    let mut cluster = TestCluster::start("--nodes 1 --shards 7 --archive archive");
+    cluster.import_accounts((1..=90).map(|id| (id, 100)));
+    for (accounts, shard_count) in [(1..=30, 2), (31..=60, 5), (61..=90, 3)] {
+        let create_updates = |account| {
+            (1000..1004).map(move |ceiling| Body::UpdateAccount {
+                account: AccountId(account),
+                patch: LimitsPatch { ceiling: Some(ceiling), ..LimitsPatch::default() },
+            })
+        };
+        submit_bodies(&cluster, accounts.flat_map(create_updates));
+        create_backup(&cluster);
+        let expected_content = LedgerContent::read(&cluster);
+        cluster.run_json("local stop --directory .");
+        let checkpoints = list_objects(&cluster, "checkpoints");
+        checkpoints.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+        let arguments = format!("--nodes 1 --shards {shard_count} --archive archive");
+        cluster = restore_cluster(&get_archive_path(&cluster), &arguments).0;
+        LedgerContent::read(&cluster).assert_equal(&expected_content);
+    }
 }

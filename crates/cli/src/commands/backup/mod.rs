@@ -17,6 +17,7 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use self::create::{create_offline_backup, create_online_backup};
+use crate::archive_health::find_restorable_block;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
@@ -70,17 +71,16 @@ pub struct ArchiveOption {
 }
 
 impl ArchiveOption {
-    /// Returns the cluster's archive with its lineage, because it may hold other ledgers too.
+    /// Returns the cluster's archive with the nodes' statuses, which are empty with `--archive`.
     async fn resolve_url(
         self,
         options: &GlobalOptions,
-    ) -> anyhow::Result<(ArchiveUrl, Option<Lineage>)> {
+    ) -> anyhow::Result<(ArchiveUrl, Vec<NodeStatus>)> {
         if let Some(url) = self.archive {
-            return Ok((url, None));
+            return Ok((url, Vec::new()));
         }
         let statuses = get_statuses(&options.connect_client().await?).await;
-        let lineage = statuses.iter().find_map(|status| status.sequencer.lineage);
-        Ok((find_archive_url(&statuses)?, lineage))
+        Ok((find_archive_url(&statuses)?, statuses))
     }
 }
 
@@ -99,9 +99,13 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             block_in_place(|| print_restore_points(options, &url))?;
         }
         Arguments::Verify { archive, to_block, lineage } => {
-            let (url, cluster_lineage) = archive.resolve_url(options).await?;
+            let (url, statuses) = archive.resolve_url(options).await?;
+            // The archive may hold other ledgers too.
+            let cluster_lineage = statuses.iter().find_map(|status| status.sequencer.lineage);
             let target = RestoreTarget::new(url, lineage.or(cluster_lineage), to_block);
-            return block_in_place(|| verify::run_command(options, &target));
+            let reported_block = find_restorable_block(statuses.iter())
+                .filter(|_| to_block.is_none() && target.lineage == cluster_lineage);
+            return block_in_place(|| verify::run_command(options, &target, reported_block));
         }
         Arguments::Seal => seal::seal_ledger(options).await?,
         Arguments::Recreate { declare_lost } => {

@@ -1,19 +1,27 @@
 //! `mergeledger backup verify`.
 
 use mergeledger_backup::{RestoreTarget, Verification, verify_backup};
+use mergeledger_types::BlockNumber;
 use serde_json::json;
 
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{create_progress_bar, print_result};
 
-pub fn run_command(options: &GlobalOptions, target: &RestoreTarget) -> CommandResult {
+/// `reported_block` is the one that the running cluster has called restorable.
+pub fn run_command(
+    options: &GlobalOptions,
+    target: &RestoreTarget,
+    reported_block: Option<BlockNumber>,
+) -> CommandResult {
     let bar = create_progress_bar("verifying", Some(1));
     let result = verify_backup(target, |count, total_count| {
         bar.set_length(total_count);
         bar.set_position(count);
     });
     bar.finish_and_clear();
+    let mut verification = result?;
+    verification.require_reported_block(reported_block.unwrap_or_default());
     let verification @ Verification {
         lineage,
         target_block,
@@ -22,7 +30,7 @@ pub fn run_command(options: &GlobalOptions, target: &RestoreTarget) -> CommandRe
         tail_errors,
         declared_losses,
         ..
-    } = &result?;
+    } = &verification;
     let mut lines = [&errors[..], tail_errors].concat();
     let is_intact = lines.is_empty();
     lines.extend(declared_losses.iter().map(|loss| format!("{loss} are declared lost")));
