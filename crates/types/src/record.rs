@@ -20,13 +20,22 @@ pub struct StoredOperation {
     pub actual_legs: Option<Box<[Leg]>>,
     #[serde(default)]
     pub actor: ActorId,
+    /// Bit `i` is set if a scope has removed the leg with index `i`. It is never stored.
+    #[serde(skip)]
+    pub hidden_leg_mask: u16,
 }
 
 impl StoredOperation {
     /// Creates a record without actual legs or an actor.
     pub fn new(operation: Operation, outcome: Outcome) -> Self {
         assert_eq!(outcome.get_amount(), None, "an outcome with an amount needs actual legs");
-        Self { operation, outcome, actual_legs: None, actor: ActorId::NONE }
+        Self { operation, outcome, actual_legs: None, actor: ActorId::NONE, hidden_leg_mask: 0 }
+    }
+
+    /// Yields the index by which a settlement selects each leg that this record has, in order.
+    pub fn iter_leg_indices(&self) -> impl Iterator<Item = u16> + use<> {
+        let mask = self.hidden_leg_mask;
+        (0..u16::BITS as u16).filter(move |index| mask >> index & 1 == 0)
     }
 
     pub fn to_view(&self) -> RecordView<'_> {
@@ -98,7 +107,13 @@ impl<'a> RecordView<'a> {
     pub fn to_stored_operation(self, block: BlockNumber) -> StoredOperation {
         let (Self { id, body, actual_legs, actor, .. }, outcome) = (self, self.get_outcome(block));
         let operation = Operation { id, body: body.to_body() };
-        StoredOperation { operation, outcome, actual_legs: actual_legs.map(Box::from), actor }
+        StoredOperation {
+            operation,
+            outcome,
+            actual_legs: actual_legs.map(Box::from),
+            actor,
+            hidden_leg_mask: 0,
+        }
     }
 }
 

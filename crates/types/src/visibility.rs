@@ -4,8 +4,9 @@
 //! that name a readable account are, and its refusal only to the payer or to the account that caused it.
 
 use crate::{
-    AccountId, Action, AssetId, Body, BodyView, DecidedBlock, Denial, Hold, Leg, OperationTable,
-    ParentLeg, PaymentSettlements, RecordView, Scope, SettlementAction, StoredOperation, Sweep,
+    AccountId, Action, AssetId, Body, BodyView, DecidedBlock, Denial, Hold, Leg, MAX_LEG_COUNT,
+    OperationTable, ParentLeg, PaymentSettlements, RecordView, Scope, SettlementAction,
+    StoredOperation, Sweep,
 };
 
 impl ParentLeg {
@@ -48,9 +49,18 @@ impl Scope {
         let can_read_payee = find_bound_payee(record).is_some_and(|to| self.can_read_account(to));
         let is_visible =
             |leg: &Leg| is_own || self.can_read_leg(leg) || can_read_payee && leg.is_release();
+        const { assert!(MAX_LEG_COUNT <= u16::BITS as usize) };
+        // A record can pass several filters, so its legs may already have gaps.
+        let legs = record.actual_legs.unwrap_or(record.body.get_legs());
+        let hidden_legs = legs.iter().zip(stored.iter_leg_indices()).filter(|it| !is_visible(it.0));
+        let hidden_leg_mask = hidden_legs.fold(0, |mask, (_, index)| mask | 1 << index);
         match &mut stored.operation.body {
-            Body::Transfer { legs, .. } => legs.retain(|leg| is_visible(leg)),
+            Body::Transfer { legs, .. } => {
+                legs.retain(|leg| is_visible(leg));
+                stored.hidden_leg_mask |= hidden_leg_mask;
+            }
             Body::Settlement(settlement) => {
+                stored.hidden_leg_mask |= hidden_leg_mask;
                 settlement.legacy = None;
                 if let Some(state) = &mut settlement.parent_state {
                     for leg in &mut state.legs {

@@ -48,7 +48,8 @@ fn look_up_settlement(settlement: Settlement, block: u64, legs: &[Leg]) -> Histo
     let operation = settlement.into_operation();
     let outcome = Outcome::Committed { block: BlockNumber(block), amount: Some(legs[0].amount) };
     let (id, actual_legs, actor) = (operation.id, Some(legs.into()), ActorId::NONE);
-    let stored = Some(StoredOperation { operation, outcome, actual_legs, actor });
+    let stored =
+        Some(StoredOperation { operation, outcome, actual_legs, actor, hidden_leg_mask: 0 });
     HistoryEvent::Lookup { min_block: BlockNumber(0), id, stored }
 }
 

@@ -125,9 +125,10 @@ pub fn describe_outcome(payment: &PaymentResponse) -> String {
 }
 
 pub fn describe_legs(client: &Client, kind: &str, legs: &[LegResponse]) -> Vec<String> {
-    let describe_leg = |LegResponse { from, to, amount, asset }: &LegResponse| {
+    let describe_leg = |LegResponse { leg, from, to, amount, asset }: &LegResponse| {
         let amount = format_amount(client, amount.0.into(), AssetId(*asset));
-        format!("{kind} {amount} from {from} to {to}")
+        let index = leg.map(|index| format!(" (leg {index})")).unwrap_or_default();
+        format!("{kind} {amount} from {from} to {to}{index}")
     };
     legs.iter().map(describe_leg).collect()
 }

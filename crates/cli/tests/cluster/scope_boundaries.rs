@@ -46,15 +46,47 @@ fn create_submission(operation: Operation, actor: ActorId) -> Request {
     Request::Submit { shard: ShardId(0), batch: replace_batch_actor(&bytes, actor).unwrap().into() }
 }
 
+/// The certificate and the token `shop` can read the legs 1 and 2 of the returned payment.
+fn start_with_split_payment() -> (TestCluster, HttpClient, PaymentId) {
+    let (cluster, _) = start_cluster("--nodes 1", &[1, 2, 3, 10, 20]);
+    let token = create_credentials(&cluster, "shop", "--debit-accounts 10 --read-accounts 10");
+    create_credentials(&cluster, "other", "");
+    let id = derive_ledger_id("other", 7);
+    cluster.run_json(&format!(
+        "--profile other.toml pay --id {id} --from 1 --to 20 --amount 100 --leg 2:10:9000 --leg 3:10:50"
+    ));
+    (cluster, token, id)
+}
+
+/// scopes-4.
+#[test]
+fn lookups_and_the_feed_have_the_ledger_index_of_each_visible_leg() {
+    let (cluster, token, id) = start_with_split_payment();
+    cluster.run_json("hold --id h --from 1 --to 20 --amount 900 --expires-in-seconds 900");
+    cluster.run_json("payment capture h --key c --extra-leg 20:10:5");
+    let feed = token.get_path("/v1/feed").expect_status(200);
+    let [.., row, capture] = &feed["operations"].as_array().unwrap()[..] else { panic!("{feed}") };
+    assert_eq!(json!([capture["legs"][0]["leg"], capture["amount"]]), json!([1, null]));
+    let lookup = token.get_path(&format!("/v1/payments/{id}")).expect_status(200);
+    let output = cluster.run_json(&format!("--profile shop.toml payment get {id}"));
+    for payment in [row, &lookup, &output] {
+        assert_eq!([&payment["legs"][0]["leg"], &payment["legs"][1]["leg"]], [1, 2], "{payment}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the export omits the index")]
+fn known_bug_export_has_the_ledger_index_of_each_visible_leg() {
+    let (cluster, ..) = start_with_split_payment();
+    let row = cluster.run_json_lines("--profile shop.toml export payments", 0).pop().unwrap();
+    assert_eq!(row["legs"][0]["from"], "2");
+    assert_eq!(row["legs"][0]["leg"], 1, "the export omits the index");
+}
+
 /// scopes-4.
 #[test]
 fn settlements_command_prints_the_ledger_index_of_each_visible_leg() {
-    let (cluster, _) = start_cluster("--nodes 1", &[1, 2, 3, 10, 20]);
-    create_credentials(&cluster, "shop", "--debit-accounts 10 --read-accounts 10");
-    let id = PaymentId(7);
-    cluster.run_json(&format!(
-        "pay --id {id} --from 1 --to 20 --amount 100 --leg 2:10:9000 --leg 3:10:50"
-    ));
+    let (cluster, _, id) = start_with_split_payment();
     let text = cluster.run_text(&format!("--profile shop.toml payment settlements ledger:{id}"), 0);
     let rows = text.lines().skip(1).map(|line| Vec::from_iter(line.split_whitespace().take(2)));
     assert_eq!(Vec::from_iter(rows.filter(|row| !row.is_empty())), [["1", "2"], ["2", "3"]]);

@@ -159,11 +159,18 @@ impl AnswerItem for StoredOperation {
     const TYPICAL_BYTES: usize = 96;
 
     fn encode_item(&self, output: &mut Vec<u8>) {
-        let Self { operation: Operation { id, body }, outcome, actual_legs, actor } = self;
+        let Self {
+            operation: Operation { id, body },
+            outcome,
+            actual_legs,
+            actor,
+            hidden_leg_mask,
+        } = self;
         output.extend_from_slice(&id.0.to_le_bytes());
         encode_body(body, output);
         encode_into(outcome, output);
-        push_varint(actor.0.into(), output);
+        // The mask is nearly always 0, so it shares the varint of the actor.
+        push_varint(u64::from(*hidden_leg_mask) << u32::BITS | u64::from(actor.0), output);
         output.push(actual_legs.is_some().into());
         actual_legs.as_ref().inspect(|legs| encode_leg_list(legs, output));
     }
@@ -172,10 +179,13 @@ impl AnswerItem for StoredOperation {
         let id;
         (id, *input) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
         let id = PaymentId(u128::from_le_bytes(*id));
+        let (body, outcome, word) =
+            (decode_body(input)?, decode_prefix(input)?, decode_varint(input)?);
         Ok(Self {
-            operation: Operation { id, body: decode_body(input)? },
-            outcome: decode_prefix(input)?,
-            actor: ActorId(narrow_field(decode_varint(input)?)?),
+            operation: Operation { id, body },
+            outcome,
+            actor: ActorId(narrow_field(word & u64::from(u32::MAX))?),
+            hidden_leg_mask: narrow_field(word >> u32::BITS)?,
             actual_legs: decode_option(input, decode_leg_list)?.map(|legs| legs[..].into()),
         })
     }

@@ -16,6 +16,9 @@ use crate::{Decimal, OperationType, format_timestamp};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct LegResponse {
+    /// Its index in a settlement. Only present if the caller may not read some other leg.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u16>,
     #[schema(value_type = String)]
     pub from: Decimal<u64>,
     #[schema(value_type = String)]
@@ -29,7 +32,7 @@ pub struct LegResponse {
 impl From<&Leg> for LegResponse {
     fn from(leg: &Leg) -> Self {
         let (from, to) = (Decimal(leg.from.0), Decimal(leg.to.0));
-        Self { from, to, amount: Decimal(leg.amount), asset: leg.asset.0 }
+        Self { leg: None, from, to, amount: Decimal(leg.amount), asset: leg.asset.0 }
     }
 }
 
@@ -217,6 +220,9 @@ impl PaymentResponse {
         let data = BodyView::from(&operation.body).get_caller_data();
         response.set_caller_data(data);
         response.set_body(&operation.body, stored.actual_legs.as_deref());
+        if stored.hidden_leg_mask != 0 {
+            response.set_leg_indices(stored);
+        }
         response
     }
 
@@ -256,6 +262,15 @@ impl PaymentResponse {
             }
             Body::Cancel => {}
         }
+    }
+
+    /// For a record of which a scope has removed some legs.
+    fn set_leg_indices(&mut self, stored: &StoredOperation) {
+        for (leg, index) in self.legs.iter_mut().zip(stored.iter_leg_indices()) {
+            leg.leg = Some(index);
+        }
+        // It is the amount of leg 0, and not of the first visible one.
+        self.amount.take_if(|_| stored.iter_leg_indices().next() != Some(0));
     }
 
     fn set_hold(&mut self, &Hold { from, to, amount, asset, expiry, .. }: &Hold) {

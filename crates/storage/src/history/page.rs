@@ -184,7 +184,13 @@ impl<'a> Page<'a> {
         let refusal = self.find_refusal(index);
         let record = RecordView { id, body: (&body).into(), refusal, actual_legs, actor };
         let (outcome, actual_legs) = (record.get_outcome(block), actual_legs.map(Box::from));
-        Ok(StoredOperation { operation: Operation { id, body }, outcome, actual_legs, actor })
+        Ok(StoredOperation {
+            operation: Operation { id, body },
+            outcome,
+            actual_legs,
+            actor,
+            hidden_leg_mask: 0,
+        })
     }
 
     pub fn find_refusal(&self, index: usize) -> Option<Refusal> {
