@@ -488,7 +488,7 @@ fn settlement_is_checked_against_its_actual_legs() {
         .expect_status(422);
     let refused = payee.get_path(&format!("/v1/payments/ledger:{refused_id}")).expect_status(200);
     assert_eq!((&refused["status"], refused.get("account")), (&json!("refused"), None));
-    let visible_leg = json!({"from": "1", "to": "2", "amount": "2", "asset": 1});
+    let visible_leg = json!({"leg": 1, "from": "1", "to": "2", "amount": "2", "asset": 1});
     assert_eq!(payee.get_path(&format!("/v1/payments/{split}")).body["legs"], json!([visible_leg]));
     let legs = payee.get_path(&format!("/v1/payments/{split}/settlements")).body["legs"].take();
     assert_eq!((legs.as_array().unwrap().len(), &legs[0]["leg"]), (1, &json!(1)));
