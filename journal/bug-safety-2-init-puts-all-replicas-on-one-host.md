@@ -1,6 +1,6 @@
 # safety-2: Without zones, `init` puts all replicas of a shard on one host
 
-Status: fixed, except for an added node with a second name, and for containers
+Status: fixed, except beside a stopped node, and for containers
 
 **Found by** the tester `safety`, a model, in 0.4.0.
 
@@ -22,15 +22,16 @@ A loopback host is split only if there are fewer hosts than rows. A ledger witho
 They passed `init`, and `status` was `healthy`. A model found that by reading the code.
 
 **Fix.** A node's status has a `machine_id`: the kernel's host name and boot ID, and the network namespace. `bootstrap` refuses to found or restore a ledger in which two rows share one, and `status` is `degraded` for a running cluster.
+An added node with an empty directory asks the other rows' nodes for their status, and exits if one has its ID.
 A node that listens on a loopback address reports none. The host name is included because virtual machines that resume from one memory snapshot share a boot ID.
 
-**Cost.** Three reads of `/proc` per start, and about 80 bytes per status.
+**Cost.** Three reads of `/proc` per start, and about 80 bytes per status. The first start of an added node waits up to 5 s for unreachable nodes.
 
-**Tests.** `test_bootstrap_refuses_two_names_of_one_machine_in_different_rows` and `machine_with_two_names_degrades_the_cluster_only_if_its_rows_differ`.
+**Tests.** `test_bootstrap_refuses_two_names_of_one_machine_in_different_rows`, `test_added_node_exits_on_the_machine_of_another_row` and `machine_with_two_names_degrades_the_cluster_only_if_its_rows_differ`.
 
 **Still open.**
 
-- `node add` runs before its node does, so that node gets replicas, and only `status` reports it. **A fix exists, and was too large for this round:** a registration carries the machine ID, and the sequencer
-  moves no replica and no vote to a node that shares one with another row. The expected failure is `test_added_node_gets_no_replica_on_the_machine_of_another_row`.
+- If the machine's other node is down at the added node's first start or was added later, or a data directory is moved, only `status` reports it. **A fix exists, and was too large for this round:** a registration carries the machine ID, and the sequencer
+  moves no replica and no vote to a node that shares one with another row. The expected failure is `test_added_node_gets_no_replica_on_the_machine_of_a_stopped_node_of_another_row`.
 - Containers with their own network namespace or host name count as machines. The boot ID alone would detect them, but would also refuse every trial cluster in containers, and so needs a waiver.
 - Virtual machines on one physical host have no fix. A guest sees the same values whether or not its hypervisor runs the other guest.

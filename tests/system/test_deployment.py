@@ -170,17 +170,50 @@ def test_bootstrap_refuses_two_names_of_one_machine_in_different_rows():
     require_condition("run on one machine" in bootstrap.stderr, bootstrap.stderr)
 
 
-@pytest.mark.known_bug("safety-2")
-def test_added_node_gets_no_replica_on_the_machine_of_another_row():
+def add_node_with_alias(row_node: int) -> tuple[Deployment, int]:
+    """Adds a node with a second name of node 1's machine to the row of `row_node`."""
     bind_file("/etc/hosts", "127.0.0.1 localhost ledger-1.test alias.test\n")
     cluster = Deployment([{"host": "ledger-1.test"}, {}, {}], shard_count=6)
     cluster.bootstrap_empty_ledger()
     rows = {entry["id"]: entry["row"] for entry in cluster.get_status()["nodes"]}
-    node = cluster.add_node(host="alias.test", row=rows[2])
+    return cluster, cluster.add_node(host="alias.test", row=rows[row_node])
+
+
+def wait_for_exit_or_replica(cluster: Deployment, node: int) -> bool:
+    """Returns whether `node` has a replica."""
+    process = cluster.processes[node]
+    wait_until(
+        lambda: process.poll() is not None or cluster.get_node_status(node).get("replica_count"),
+        120,
+        f"node {node} to exit or to get a replica",
+    )
+    return process.poll() is None
+
+
+def test_added_node_exits_on_the_machine_of_another_row():
+    cluster, node = add_node_with_alias(row_node=2)
+    for _ in range(2):
+        cluster.start_nodes(node)
+        check_promise(not wait_for_exit_or_replica(cluster, node), "two rows share a machine")
+    require_condition("also runs node 1" in cluster.read_log(node), cluster.read_log(node))
+
+
+def test_added_node_starts_on_the_machine_of_its_own_row():
+    cluster, node = add_node_with_alias(row_node=1)
     cluster.start_nodes(node)
+    check_promise(wait_for_exit_or_replica(cluster, node), cluster.read_log(node))
+
+
+@pytest.mark.known_bug("safety-2")
+def test_added_node_gets_no_replica_on_the_machine_of_a_stopped_node_of_another_row():
+    cluster, node = add_node_with_alias(row_node=2)
+    cluster.stop_nodes(1)
+    cluster.start_nodes(node)
+    wait_until(lambda: "listening" in cluster.read_log(node), 60, "the added node to listen")
+    cluster.start_nodes(1)
     wait_until(lambda: cluster.get_status().get("shared_host_nodes") == [1, node], 60, "a report")
     has_replica = poll_until(lambda: cluster.get_node_status(node).get("replica_count"), 120)
-    check_promise(not has_replica, "one machine has two replicas of a shard")
+    check_promise(not has_replica, "two rows share a machine")
 
 
 def test_bootstrap_waits_for_live_nodes_that_are_starting():

@@ -22,7 +22,7 @@ use crate::http::{HttpApi, HttpRoutes, serve_http};
 use crate::input::{Input, InputSender, create_input_queue};
 use crate::legacy_reader::LegacyReader;
 use crate::listener::{accept_connections, bind_listener};
-use crate::machine_id::read_machine_id;
+use crate::machine_id::{check_added_node, read_machine_id};
 use crate::memory_limit::{RESERVED_ACCOUNT_TABLE_BYTES, choose_index_memory_bytes};
 use crate::monitoring::Monitor;
 use crate::peers::{MAX_BULK_CONNECTION_COUNT, PeerLinks};
@@ -52,11 +52,13 @@ pub fn run_node(file: &NodeFile, api: HttpApi, profile: Profile) -> Result<(), S
     let table = ConnectionTable::from_open_file_limit();
     start_http(file, &http_runtime, api, inputs.clone(), table.clone())?;
     http_runtime.block_on(check_replay_lock(file, disk.clone(), &endpoint))?;
+    let machine_id = read_machine_id(file);
+    http_runtime.block_on(check_added_node(file, machine_id.as_deref(), &*disk, &endpoint))?;
     let clock_origin = Instant::now();
     let archive = file.archive.as_ref().map(open_archive).transpose()?;
     let options = create_node_options(file, archive.clone());
     let mut node = Node::open(options, disk, MonotonicTime::default())?;
-    node.set_machine_id(read_machine_id(file));
+    node.set_machine_id(machine_id);
     node.set_restorer(create_restorer(core_count));
     archive.map(|archive| spawn_uploader(archive, inputs.clone())).transpose()?;
 

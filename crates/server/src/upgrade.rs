@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use mergeledger_node::NodeError;
 use mergeledger_protocol::client::{Request, RequestFrame, Response, ResponseFrame};
-use mergeledger_protocol::{config::NodeRecord, decode, encode};
+use mergeledger_protocol::{config::NodeRecord, decode, encode, status::NodeStatus};
 use mergeledger_sequencer::Sequencer;
 use mergeledger_storage::{Disk, StorageError};
 use mergeledger_transport::{Connection, Endpoint, Purpose};
@@ -17,7 +17,7 @@ use crate::listener::{accept_stream, bind_listener};
 use crate::{NodeFile, ServerError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// As in 0.4.0. A node that was added after the restore has the origin in its node file instead.
 const RESTORE_FILE_NAME: &str = "restore";
 
@@ -94,19 +94,21 @@ async fn connect_with_retries(endpoint: &Endpoint, address: &str) -> Connection 
 async fn wait_for_leader(endpoint: &Endpoint, address: &str) {
     loop {
         let connection = connect_with_retries(endpoint, address).await;
-        if timeout(STATUS_TIMEOUT, read_has_leader(connection)).await == Ok(Some(true)) {
+        if let Ok(Some(status)) = timeout(STATUS_TIMEOUT, read_status(connection)).await
+            && status.sequencer.leader.is_some()
+        {
             return;
         }
         sleep(RETRY_INTERVAL).await;
     }
 }
 
-async fn read_has_leader(mut connection: Connection) -> Option<bool> {
+pub(crate) async fn read_status(mut connection: Connection) -> Option<Box<NodeStatus>> {
     let frame = RequestFrame { requests: vec![(0, Request::GetStatus)], ..RequestFrame::default() };
     connection.writer.write_frame(&encode(&frame)).await.ok()?;
     let frame: ResponseFrame = decode(&connection.reader.read_frame().await.ok()??).ok()?;
-    let (_, Response::Status(status)) = frame.responses.first()? else { return None };
-    Some(status.sequencer.leader.is_some())
+    let (_, Response::Status(status)) = frame.responses.into_iter().next()? else { return None };
+    Some(status)
 }
 
 #[cfg(test)]
