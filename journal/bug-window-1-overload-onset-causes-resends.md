@@ -13,3 +13,4 @@ transfers its leadership. Clients resend skipped batches and leave one node, and
 **Not tried.** A credit of at most 1.25 times the rate once blocks take most of a period. It would also slow the growth behind long round trips.
 
 **Test.** `known_bug_capacity_equals_that_of_default_blocks_at_twice_the_load`, an expected failure. Its latency bound is still enforced.
+Its one seed began to pass after unrelated changes. Twelve seeds then had 0.86 to 1.06 times the rate, and one was below the bound of 0.9, so the test now tries up to 128.
