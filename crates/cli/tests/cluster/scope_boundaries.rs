@@ -128,9 +128,9 @@ async fn reader_of_one_leg_gets_no_account_or_amount_of_another() {
     assert_eq!(rows.iter().filter(|row| row["settlement_type"].is_string()).count(), 3);
 
     let mut texts = vec![feed.to_string()];
-    let paths = ids
-        .iter()
-        .flat_map(|id| [format!("payments/{id}"), format!("payments/ledger:{id}/settlements")]);
+    let paths = ids.iter().flat_map(|id| {
+        [format!("payments/ledger:{id}"), format!("payments/ledger:{id}/settlements")]
+    });
     for path in paths.chain(["payments?reference=9", "accounts/4/entries"].map(String::from)) {
         texts.push(token.get_path(&format!("/v1/{path}")).body.to_string());
     }
