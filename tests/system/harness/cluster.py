@@ -48,8 +48,10 @@ class Cluster:
     def format_command(self, arguments: Sequence[object], profile: str = "admin") -> list[object]:
         return [*self.client_prefix, BINARY, "--profile", self.get_profile(profile), *arguments]
 
-    def run_command(self, *arguments: object, **options: Any) -> CommandResult:
-        return run_program(*self.format_command(arguments), cwd=self.directory, **options)
+    def run_command(
+        self, *arguments: object, profile: str = "admin", **options: Any
+    ) -> CommandResult:
+        return run_program(*self.format_command(arguments, profile), cwd=self.directory, **options)
 
     def run_json_command(self, *arguments: object) -> Any:
         return json.loads(self.run_command("--json", *arguments).stdout)
@@ -69,8 +71,9 @@ class Cluster:
     def wait_for_healthy_state(self, timeout: float = 90) -> None:
         wait_until(lambda: self.get_status()["state"] == "healthy", timeout, "the state healthy")
 
-    def create_token(self, name: str, role: str) -> str:
-        return self.run_command("token", "create", "--name", name, "--role", role).stdout.strip()
+    def create_token(self, name: str, role: str, *options: object) -> str:
+        arguments = ["token", "create", "--name", name, "--role", role, *options]
+        return self.run_command(*arguments).stdout.strip()
 
     def issue_server_certificate(self, name: str) -> None:
         """Writes the profile `name`, for a gateway or an indexer on loopback."""

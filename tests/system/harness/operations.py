@@ -35,7 +35,18 @@ def build_mint(account: int, amount: int, **fields: object) -> Operation:
 
 def build_transfer(source: int, destination: int, **fields: object) -> Operation:
     leg = {"from": str(source), "to": str(destination), "amount": "1", "asset": 1}
-    return build_operation("transfer", **leg, **fields)
+    return build_operation("transfer", **leg | fields)
+
+
+def build_hold(source: int, amount: int, **fields: object) -> Operation:
+    hold = {"from": str(source), "amount": str(amount), "asset": 1, "expires_in_seconds": 3600}
+    return build_operation("hold", **hold | fields)
+
+
+def build_daily_cap(amount: int) -> dict[str, object]:
+    """Returns the fields of an account whose current day ends in 12 hours."""
+    offset_seconds = 43_200 - int(time.time()) % 86_400
+    return {"debit_cap_per_day": str(amount), "utc_offset_seconds": offset_seconds}
 
 
 def build_incompressible_mints(mint_count: int) -> list[Operation]:

@@ -1,0 +1,71 @@
+"""Answers that must not depend on what a credential's read ranges hide."""
+
+import pytest
+
+from harness.checks import check_promise, require_condition
+from harness.operations import build_hold, build_transfer
+from harness.small_ledger import start_small_ledger
+
+pytestmark = pytest.mark.resources(seconds=5, core_count=1, memory_gib=0.5)
+
+HIDDEN_AMOUNT = 987_654_321
+MAX_AMOUNT = 2**63 - 1
+
+
+def start_scoped_ledger(namespace):
+    """Returns the cluster, and a token that may debit and read only the empty account 66."""
+    cluster = start_small_ledger({7: HIDDEN_AMOUNT, 8: 0, 66: 0})
+    options = ["--debit-accounts", 66, "--read-accounts", 66, "--namespace", namespace]
+    return cluster, cluster.create_token("shop", "pay", *options)
+
+
+def require_hidden(cluster, token, path):
+    status, reply = cluster.send_request(path, token=token)
+    require_condition(status == 404, f"{path}: expected status 404, got {status} {reply}")
+
+
+@pytest.mark.known_bug("scopes-17")
+def test_refusal_does_not_depend_on_a_hidden_balance():
+    cluster, token = start_scoped_ledger("shop")
+    require_hidden(cluster, token, "/v1/accounts/7")
+    amounts = [MAX_AMOUNT - HIDDEN_AMOUNT, MAX_AMOUNT - HIDDEN_AMOUNT + 1]
+    transfers = [build_transfer(66, 7, amount=str(amount)) for amount in amounts]
+    reasons = [cluster.submit_operations([row], token=token)[0]["reason"] for row in transfers]
+    check_promise(reasons[0] == reasons[1], f"the amounts {amounts} got the reasons {reasons}")
+
+
+@pytest.mark.known_bug("clocks-5")
+def test_repeated_settlement_key_reveals_no_hidden_amount():
+    cluster, token = start_scoped_ledger("global")
+    hold = build_hold(7, HIDDEN_AMOUNT, to="8")
+    parents = {"voids": hold, "captures": hold}
+    parents["refunds"] = build_transfer(8, 7, amount=HIDDEN_AMOUNT)
+    leaks = {}
+    for route, parent in parents.items():
+        cluster.commit_operations([parent | {"id": route}])
+        path = f"/v1/payments/{route}/{route}"
+        status, reply = cluster.send_request(path, {}, key="full")
+        require_condition(status == 201, f"{path}: expected status 201, got {status} {reply}")
+        require_hidden(cluster, token, f"/v1/payments/{route}")
+        status, reply = cluster.send_request(path, {}, key="full", token=token)
+        require_condition(0 < status < 500, f"{path}: got status {status} {reply}")
+        if str(HIDDEN_AMOUNT) in str(reply):
+            leaks[route] = reply
+    check_promise(not leaks, f"expected no amount, got {leaks}")
+
+
+@pytest.mark.known_bug("scopes-13")
+def test_cancel_reveals_no_hidden_outcome():
+    cluster, token = start_scoped_ledger("global")
+    sweep = {"id": "sweep", "type": "sweep", "from": "7", "to": "8", "asset": 1}
+    cluster.commit_operations([sweep])
+    (refusal,) = cluster.submit_operations([build_transfer(7, 8, id="refusal")])
+    require_condition(refusal.get("account") == "7", f"expected a refusal by 7, got {refusal}")
+    leaks = []
+    for path in ("/v1/payments/sweep", "/v1/payments/refusal"):
+        require_hidden(cluster, token, path)
+        status, reply = cluster.send_request(f"{path}/cancel", method="POST", token=token)
+        require_condition(0 < status < 500, f"{path}/cancel: got status {status} {reply}")
+        if "amount" in reply or "account" in reply:
+            leaks.append(reply)
+    check_promise(not leaks, f"expected no amount or account, got {leaks}")
