@@ -6,10 +6,8 @@ import time
 import pytest
 
 from harness.checks import check_promise, poll_until, require_condition, wait_until
-from harness.clocks import WallClock, fetch_block_time, parse_time
+from harness.clocks import DAY_SECONDS, WallClock, fetch_block_time, parse_time
 from harness.small_ledger import start_archived_ledger, start_small_ledger
-
-DAY_SECONDS = 86_400
 
 
 @pytest.mark.known_bug("clocks-12")

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.checks import check_promise, check_success, format_result, require_condition
-from harness.clocks import fetch_block_time, format_time, parse_time
+from harness.clocks import DAY_SECONDS, fetch_block_time, format_time, parse_time
 from harness.indexers import Indexer, wait_for_index
 from harness.local_cluster import start_local_cluster
 from harness.operations import build_mint, build_operation, build_transfer
@@ -42,7 +42,7 @@ def test_statement_whose_from_time_follows_its_to_block_is_rejected():
 @pytest.mark.known_bug("reports-27")
 def test_date_with_a_time_zone_is_not_read_as_utc():
     cluster = start_small_ledger({7: 100})
-    date = format_time(time.time() + 3 * 86_400).partition("T")[0]
+    date = format_time(time.time() + 3 * DAY_SECONDS).partition("T")[0]
     # Bogota has no daylight saving time.
     fields = {"from": "7", "amount": "5", "asset": 1, "expires_at": f"{date}[America/Bogota]"}
     (result,) = cluster.submit_operations([build_operation("hold", id="hold", **fields)])

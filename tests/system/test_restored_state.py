@@ -15,13 +15,12 @@ from harness.checks import (
     require_condition,
     wait_until,
 )
-from harness.clocks import WallClock, fetch_block_time, format_time
+from harness.clocks import DAY_SECONDS, WallClock, fetch_block_time, format_time
 from harness.deployment import Deployment
 from harness.operations import build_hold, build_mint, build_transfer
 from harness.small_ledger import start_archived_ledger, start_small_ledger
 from test_backup import accept_loss, start_restored_cluster
 
-DAY_SECONDS = 86_400
 NODE_OPTIONS = ["--nodes", 1, "--workers", 1]
 
 

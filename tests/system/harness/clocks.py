@@ -10,6 +10,7 @@ from harness.operations import build_mint
 from harness.programs import format_clock_prefix, resolve_path, run_program
 
 CACHE_SECONDS = 1
+DAY_SECONDS = 86_400
 
 
 @functools.cache
