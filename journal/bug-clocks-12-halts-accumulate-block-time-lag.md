@@ -10,4 +10,4 @@ Status: open
 
 **Proposed fix**, not tried. `record_block_time` keeps the later of the old and the new sample.
 
-**Test.** The expected failure `test_block_time_recovers_from_pauses_with_one_voter_down_and_one_clock_behind`.
+**Test.** The expected failure `test_block_time_recovers_from_pauses_with_one_voter_down_and_one_clock_behind`. It pauses the follower. A first version paused both voters in turn, and missed the bug in one run of nine.

@@ -21,9 +21,12 @@ def test_block_time_recovers_from_pauses_with_one_voter_down_and_one_clock_behin
         """The commit's latency lowers the measured lag."""
         return time.time() - fetch_block_time(cluster) < 2
 
-    # Not every pause adds its length to the lag.
-    for pause_count in range(1, 17):
-        node = 1 + pause_count % 2
+    def find_follower():
+        return {1: 2, 2: 1}.get(cluster.get_status().get("leader"))
+
+    # A pause adds its length to the lag only if the paused follower becomes the leader.
+    for pause_count in range(1, 25):
+        node = poll_until(find_follower, 60)
         cluster.signal_nodes(signal.SIGSTOP, node)
         time.sleep(4)
         cluster.signal_nodes(signal.SIGCONT, node)
