@@ -15,8 +15,9 @@ from pathlib import Path
 import pytest
 from mergeledger import Client, Leg, Transfer
 
-from harness.checks import check_promise, format_result, require_condition, wait_until
+from harness.checks import check_promise, format_result, require_condition
 from harness.cluster import OVERDRAFT_FLOOR
+from harness.https_gateways import run_curl, start_https_gateway
 from harness.indexers import Indexer, wait_for_index
 from harness.local_cluster import start_local_cluster
 from harness.programs import allocate_port, run_command, run_program
@@ -42,19 +43,6 @@ def start_ledger():
     cluster.create_accounts(7, 8, floor=OVERDRAFT_FLOOR)
     cluster.issue_server_certificate("gateway")
     return cluster
-
-
-def run_curl(cluster, *arguments):
-    options = ("--silent", "--cacert", cluster.directory / "authority.pem")
-    header = f"Authorization: Bearer {cluster.token}"
-    return run_program("curl", *options, "--header", header, *arguments, check=False).stdout
-
-
-def start_https_gateway(cluster, port):
-    process = cluster.start_command("gateway", "--listen", f"127.0.0.1:{port}", profile="gateway")
-    url = f"https://127.0.0.1:{port}/readyz"
-    wait_until(lambda: run_curl(cluster, url) == "ok\n", 30, "a ready gateway")
-    return process
 
 
 def test_http_2_is_served_with_tls_and_by_prior_knowledge():

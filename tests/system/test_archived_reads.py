@@ -1,0 +1,123 @@
+"""Reads of payments whose history object is lost, or whose archive is unavailable."""
+
+import asyncio
+import os
+import re
+import time
+from pathlib import Path
+
+import pytest
+from mergeledger.aio import AsyncClient
+
+from harness.checks import check_promise, require_condition, wait_until
+from harness.operations import build_transfer, create_uuid7
+from harness.small_ledger import start_archived_ledger
+
+pytestmark = pytest.mark.resources(seconds=45, core_share=0.125)
+
+# Well above the longest backoff between the retries of an archive read, which is 7.5 s.
+GATEWAY_TIMEOUT_SECONDS = 12
+# More archived IDs than one task of a replica reads, on both sides of the lost one.
+ID_GROUPS = [[f"earlier-{n}" for n in range(20)], ["lost"], [f"later-{n}" for n in range(20)]]
+ORDER_IDS = [order_id for group in ID_GROUPS for order_id in group]
+
+
+class ArchivedOrders:
+    """A node that has only the archive's copy of `ORDER_IDS`, with one object per group."""
+
+    def __init__(self):
+        settings = {"shard_count": 1, "block_interval": "50ms"}
+        self.cluster, self.archive = start_archived_ledger(
+            {7: 10**9, 8: 0}, node_settings={"local_history_mib": 1}, **settings
+        )
+        self.blocks = {}
+        for group in ID_GROUPS:
+            for order_id in group:
+                (result,) = self.cluster.commit_operations([build_transfer(7, 8, id=order_id)])
+                self.blocks[order_id] = result["block"]
+            self.cluster.run_command("backup", "create")
+        wait_until(self.grow_history, 120, "the deletion of 2 MiB of history")
+        # The restart empties the node's caches.
+        self.cluster.stop_nodes(1)
+
+    def grow_history(self):
+        transfers = [build_transfer(7, 8, memo=os.urandom(60).hex()) for _ in range(10_000)]
+        self.cluster.commit_operations(transfers)
+        self.cluster.run_command("backup", "create")
+        return self.cluster.fetch_metrics(1)["deleted_history_bytes_total"] > 2 << 20
+
+    def start_servers(self):
+        self.cluster.start_nodes(1)
+        require_condition(self.cluster.poll_for_commit([1], 60), "no commit after the restart")
+        self.cluster.start_gateway("--timeout", f"{GATEWAY_TIMEOUT_SECONDS}s")
+
+
+def start_ledger_with_declared_loss():
+    orders = ArchivedOrders()
+    cluster, archive, block = orders.cluster, orders.archive, orders.blocks["lost"]
+    paths = sorted(archive.glob("*/history/00000/*"))
+    index = max(index for index, path in enumerate(paths) if int(path.name) <= block)
+    paths[index].unlink()
+    orders.start_servers()
+    arguments = ["archive", "declare-lost", paths[index].relative_to(archive), "--archive", archive]
+    arguments += ["--last-block", int(paths[index + 1].name) - 1]
+
+    def read_feed_status():
+        return cluster.send_request(f"/v1/feed?from_block={block}", timeout=2)[0]
+
+    def try_declare_loss():
+        # The node reports the loss once it has tried to read the object.
+        read_feed_status()
+        return cluster.run_command(*arguments, check=False).returncode == 0
+
+    wait_until(try_declare_loss, 60, "the declaration")
+    wait_until(lambda: read_feed_status() == 410, 60, "status 410 from the feed")
+    return cluster
+
+
+def count_loopback_bytes():
+    return int(re.search(r"lo:\s*(\d+)", Path("/proc/net/dev").read_text())[1])
+
+
+@pytest.mark.known_bug("readers-13")
+def test_lookup_that_includes_a_lost_payment_is_answered():
+    cluster = start_ledger_with_declared_loss()
+    for path, body in [("/v1/payments/lookup", {"ids": ORDER_IDS}), ("/v1/payments/lost", None)]:
+        timeout = GATEWAY_TIMEOUT_SECONDS + 6
+        status, reply = cluster.send_request(path, body, node="gateway", timeout=timeout)
+        check_promise(status in (200, 410), f"{path}: expected 200 or 410, got {status} {reply}")
+
+
+@pytest.mark.known_bug("readers-14")
+def test_abandoned_lookup_of_a_lost_payment_ends():
+    cluster = start_ledger_with_declared_loss()
+    ids = [*ORDER_IDS, *(create_uuid7() for _ in range(9900))]
+    cluster.send_request("/v1/payments/lookup", {"ids": ids}, node="gateway", timeout=5)
+    time.sleep(GATEWAY_TIMEOUT_SECONDS)
+    initial_byte_count = count_loopback_bytes()
+    time.sleep(12)
+    byte_count = count_loopback_bytes() - initial_byte_count
+    # One retry has at least 158,400 bytes of IDs.
+    check_promise(byte_count < 100_000, f"{byte_count} bytes were sent after the lookup's timeout")
+
+
+@pytest.mark.known_bug("libraries-6")
+def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it():
+    orders = ArchivedOrders()
+    cluster = orders.cluster
+    orders.start_servers()
+    orders.archive.rename("unmounted-archive")
+    new_payments = cluster.commit_operations([build_transfer(7, 8) for _ in range(50)])
+
+    async def count_failed_lookups(payment_ids):
+        client = AsyncClient([cluster.get_url("gateway")], cluster.token, timeout=8)
+        calls = map(client.get_payment, payment_ids)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        await client.close()
+        return sum(isinstance(result, Exception) for result in results)
+
+    new_ids = [payment["id"] for payment in new_payments]
+    require_condition(asyncio.run(count_failed_lookups(new_ids)) == 0, "a local lookup failed")
+    failure_count = asyncio.run(count_failed_lookups([*new_ids, "earlier-0"]))
+    require_condition(failure_count > 0, "the lookup of `earlier-0` did not need the archive")
+    check_promise(failure_count == 1, f"one archived ID failed {failure_count} of 51 lookups")
