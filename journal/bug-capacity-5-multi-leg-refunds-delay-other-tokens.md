@@ -1,0 +1,13 @@
+# capacity-5: One token's refunds of multi-leg payments delay other tokens
+
+Status: open
+
+**Found by** a model that tested 0.5.0.
+
+**How it shows.** One token refunds 300,000 transfers of 16 legs, in batches of 50,000. On 0.5.0, another token's payments had a p90 of 1.7 to 3.2 s, against 0.2 s beside transfers of the same legs. With the new flow controller, two runs on a loaded machine had 3.1 and 8.8 s.
+
+**Cause**, as read. `get_max_leg_count` counts a settlement as one leg, for admission and for the gateway's pacer. The parent's legs are attached after admission, and never charged.
+
+**Proposed fix**, not tried. Charge the caller's credit and the window again once the parent is known.
+
+**Test.** None. The latency depends on the machine, and its margin is small.
