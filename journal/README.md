@@ -62,7 +62,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |
 | | [committed-digests](committed-digests.md) | What keeps a wrong replica, or a copy of it, from deciding a result? |
 | | [followers](followers.md) | How does a slow or returning node shed load without moving data? |
-| | [changing-rows](changing-rows.md) | How do the voting rows change under load, and how is that checked? |
+| | [changing-rows](changing-rows.md) | How could the voting rows change under load, and why was that withdrawn? |
 | | [replica-placement](replica-placement.md) | Which replicas move when nodes change? |
 | | [speed-placement](speed-placement.md) | When does a slow node give shards away? |
 | | [versions](versions.md) | How do nodes of two versions run together? |
@@ -120,7 +120,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
 | | [restored-tests](restored-tests.md) | Which weakened tests are back, and which later changes were justified? |
 | | [failing-tests](failing-tests.md) | Why did seven system tests give varying verdicts? |
-| | [replaced-tests](replaced-tests.md) | Are the replaced tests of 0.4.0 as strict? |
+| | [replaced-tests](replaced-tests.md) | Are the replaced tests as strict? |
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
@@ -131,6 +131,121 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 ## Bugs
 
 One file per bug: who found it, how it showed, its cause, its fix and its test. The testers were models. The README lists [what is open](../README.md#known-issues).
+
+### Open
+
+[capacity-1](bug-capacity-1-gateway-overload-collapses.md),
+[capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
+[capacity-3](bug-capacity-3-bench-reports-violations-after-outage.md),
+[capacity-4](bug-capacity-4-short-halt-stops-loaded-gateway.md),
+[capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
+[capacity-6](bug-capacity-6-unauthenticated-requests-are-unbounded.md),
+[clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
+[clocks-3](bug-clocks-3-audit-log-has-leader-clock.md),
+[clocks-5](bug-clocks-5-repeated-settlement-reveals-amount.md),
+[clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md),
+[clocks-7](bug-clocks-7-backup-times-stay-ahead-after-correction.md),
+[clocks-8](bug-clocks-8-period-close-fails-after-lost-blocks.md),
+[clocks-9](bug-clocks-9-import-check-uses-client-clock.md),
+[clocks-11](bug-clocks-11-new-window-moves-block-time-ahead.md),
+[clocks-12](bug-clocks-12-halts-accumulate-block-time-lag.md),
+[clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
+[earlier-1](bug-earlier-1-status-omits-changed-clickhouse-table.md),
+[frames-4](bug-frames-4-feed-pages-block-a-gateway-thread.md),
+[libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
+[libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
+[libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
+[libraries-9](bug-libraries-9-merged-lookups-share-their-legs.md),
+[libraries-12](bug-libraries-12-go-jsonv2-pays-under-another-id.md),
+[listed-1](bug-listed-1-wrong-search-pays-twice.md),
+[listed-2](bug-listed-2-lost-object-of-deleted-blocks.md),
+[listed-5](bug-listed-5-old-disks-without-a-newer-archive.md),
+[listed-7](bug-listed-7-restore-loses-the-last-outcomes.md),
+[listed-8](bug-listed-8-every-copy-is-corrupt.md),
+[listed-9](bug-listed-9-retry-under-another-id.md),
+[listed-26](bug-listed-26-return-of-a-region-exceeds-the-latency.md),
+[memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
+[migration-5](bug-migration-5-node-file-exceeds-credential-size.md),
+[migration-9](bug-migration-9-local-start-checks-first-min-block-interval.md),
+[newcomer-1](bug-newcomer-1-renewal-changes-file-owner.md),
+[newcomer-3](bug-newcomer-3-declared-loss-does-not-prevent-halt.md),
+[production-1](bug-production-1-two-failed-nodes-collapse-throughput.md),
+[production-2](bug-production-2-rolling-restart-delays-payments.md),
+[readers-4](bug-readers-4-import-with-read-ranges-panics.md),
+[readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
+[readers-8](bug-readers-8-memo-after-semicolon-is-formula.md),
+[readers-10](bug-readers-10-reversed-statement-period-accepted.md),
+[readers-11](bug-readers-11-hold-row-with-missing-payee-commits.md),
+[readers-12](bug-readers-12-release-breaks-file-order.md),
+[readers-13](bug-readers-13-lookup-of-lost-payment-hangs.md),
+[readers-14](bug-readers-14-abandoned-lookups-leak-memory.md),
+[readers-15](bug-readers-15-import-misses-refund-keys-of-0.4.0.md),
+[recovery-2](bug-recovery-2-expiring-hold-causes-empty-cuts.md),
+[remainders of 0.5.0](bug-remainders-of-0.5.0.md),
+[reports-11](bug-reports-11-java-client-cannot-refund.md),
+[reports-20](bug-reports-20-readyz-rejects-options.md),
+[reports-22](bug-reports-22-renewal-replaces-symbolic-link.md),
+[reports-24](bug-reports-24-http2-window-fails-go-batches.md),
+[reports-25](bug-reports-25-http2-ignores-expect-continue.md),
+[reports-26](bug-reports-26-stopping-gateway-truncates-replies.md),
+[reports-27](bug-reports-27-date-with-time-zone-is-read-as-utc.md),
+[reports-29](bug-reports-29-openapi-permits-empty-lookup-id.md),
+[reports-31](bug-reports-31-long-url-closes-http2-connection.md),
+[rounds-4](bug-rounds-4-one-hop-per-round.md),
+[rules-6](bug-rules-6-contested-key-never-resolves.md),
+[rules-8](bug-rules-8-valid-capture-contended.md),
+[rules-9](bug-rules-9-removed-limit-keeps-usage.md),
+[rules-11](bug-rules-11-close-account-never-returns.md),
+[scale-1](bug-scale-1-region-loss-raises-latency.md),
+[scopes-2](bug-scopes-2-expiring-admin-cannot-end-a-halt.md),
+[scopes-3](bug-scopes-3-two-expiries-share-one-id.md),
+[scopes-9](bug-scopes-9-scoped-feed-scan-delays-payments.md),
+[scopes-13](bug-scopes-13-cancel-reveals-hidden-outcome.md),
+[scopes-15](bug-scopes-15-renewed-file-is-never-read-again.md),
+[scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
+[scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
+[seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
+[seals-5](bug-seals-5-second-restore-reuses-block-numbers.md),
+[snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
+[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md),
+[ties-1](bug-ties-1-backlog-drains-slowly.md),
+[window-1](bug-window-1-overload-onset-causes-resends.md),
+[window-2](bug-window-2-saturated-links-pause-commits.md).
+
+### Partly fixed
+
+[digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
+[history-1, checkpoint drops deferred](bug-history-1-checkpoint-drops-deferred-actors.md),
+[independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
+[independent-2](bug-independent-2-foreign-history-pays-twice.md),
+[known-1](bug-known-1-outdated-archive-copy-accepted.md),
+[known-10](bug-known-10-import-reason-spelling-truncation.md),
+[known-16](bug-known-16-failure-during-recovery-halts.md),
+[known-19](bug-known-19-many-clients-collapse.md),
+[known-20](bug-known-20-archive-falls-behind.md),
+[known-21](bug-known-21-second-voter-crash-halts.md),
+[known-26](bug-known-26-peer-messages-panic-or-expand.md),
+[known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
+[listed-3](bug-listed-3-cluster-without-its-archive-ignores-seal.md),
+[listed-4](bug-listed-4-restore-from-a-copy-fences-nothing.md),
+[migration-7](bug-migration-7-lagging-replica-halts-upgrade.md),
+[readers-5](bug-readers-5-unconfirmed-import.md),
+[runbooks-1](bug-runbooks-1-edited-settlement-row.md),
+[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
+[safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
+[scopes-4](bug-scopes-4-wrong-leg-index.md),
+[scopes-10](bug-scopes-10-tenant-redirects-old-refund.md),
+[scopes-11](bug-scopes-11-tenant-blocks-old-refunds.md),
+[seals-3](bug-seals-3-restored-ledger-unrestorable-without-checkpoint.md),
+[seeds-1](bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md),
+[storage-3](bug-storage-3-forged-trailer-pays-twice.md),
+[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
+[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
+
+### Gone with a withdrawn feature
+
+[rows-1](bug-rows-1-return-of-demoted-rows.md),
+[rows-2](bug-rows-2-node-does-not-recover.md).
 
 ### Fixed
 
@@ -164,6 +279,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [ballots-3](bug-ballots-3-replays-in-reverse-order-lift-freeze.md),
 [ballots-4](bug-ballots-4-header-bit-errors-stop-indexer.md),
 [ballots-5](bug-ballots-5-minority-ends-indexer-backoff.md),
+[bench-1](bug-bench-1-second-run-reports-expiries-of-the-first.md),
 [callers-1](bug-callers-1-clickhouse-drop-partition-unnoticed.md),
 [callers-2](bug-callers-2-clickhouse-audit-passes-with-lost-rows.md),
 [callers-3](bug-callers-3-follow-exits-in-outage.md),
@@ -171,6 +287,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [callers-4b](bug-callers-4b-full-stderr-changes-exit-code.md),
 [callers-5](bug-callers-5-python-settlement-timestamp-raises.md),
 [callers-6](bug-callers-6-export-balances-fails-on-slow-link.md),
+[capacity-7](bug-capacity-7-lookups-delay-balance-reads.md),
 [census-1](bug-census-1-replay-blames-files-for-overflow.md),
 [clients-1](bug-clients-1-pay-token-uses-import-id.md),
 [clients-2](bug-clients-2-future-reads-stall-gateway.md),
@@ -191,6 +308,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clients-17](bug-clients-17-revoked-certificate-creates-admin-token.md),
 [clients-18](bug-clients-18-close-account-rerun-never-finishes.md),
 [clients-19](bug-clients-19-abandoned-batches-bypass-memory-budget.md),
+[clocks-1](bug-clocks-1-slow-gateway-accepts-expired-token.md),
+[clocks-4](bug-clocks-4-settlement-inherits-another-callers-denial.md),
+[clocks-10](bug-clocks-10-leader-clock-stops-restore-points.md),
 [connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
 [connectors-2](bug-connectors-2-import-rerun-pays-refused-row.md),
 [connectors-3](bug-connectors-3-import-partial-with-low-role.md),
@@ -214,7 +334,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [digests-1](bug-digests-1-five-rows-needed-follower-holds-watermark.md),
 [digests-2](bug-digests-2-returning-row-mixes-tied-rounds.md),
 [digests-3](bug-digests-3-read-returns-corrupt-balance.md),
-[digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [digests-5](bug-digests-5-snapshot-copies-corrupt-balance.md),
 [digests-6](bug-digests-6-verified-block-sends-wrong-rounds.md),
 [disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
@@ -236,18 +355,21 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [files-4](bug-files-4-corrupt-retries-stall-other-callers.md),
 [files-5](bug-files-5-transient-eio-overwrites-id-list.md),
 [files-6](bug-files-6-failed-lchown-fails-archive-write.md),
+[flaky-2](bug-flaky-2-national-test-needs-a-lucky-seed.md),
 [forgery-1](bug-forgery-1-new-loss-declaration-is-ignored.md),
 [forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md),
 [forgery-3](bug-forgery-3-declaration-outlives-election.md),
 [forgery-4](bug-forgery-4-distant-voters-elect-no-leader.md),
 [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md),
 [forks-2](bug-forks-2-differing-history-never-tries-other-sibling.md),
+[frames-1](bug-frames-1-abandoned-batches-starve-their-retries.md),
+[frames-2](bug-frames-2-url-account-reads-bypass-the-memory-budget.md),
+[frames-3](bug-frames-3-early-rejection-is-lost-over-http2.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
+[history-1, status overstates restorable](bug-history-1-status-overstates-restorable-block.md),
+[history-2](bug-history-2-lookup-mixes-two-holds.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
-[independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
-[independent-2](bug-independent-2-foreign-history-pays-twice.md),
 [independent-3](bug-independent-3-refunds-use-period-caps.md),
-[known-1](bug-known-1-outdated-archive-copy-accepted.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
@@ -256,7 +378,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
-[known-10](bug-known-10-import-reason-spelling-truncation.md),
 [known-11](bug-known-11-status-misreports.md),
 [known-12](bug-known-12-check-misjudges-incomplete-history.md),
 [known-13](bug-known-13-moved-segments-logged-as-corrupt.md),
@@ -270,6 +391,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-25](bug-known-25-indexers-replace-each-other.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
 [known-29](bug-known-29-bootstrap-does-not-wait.md),
+[lead-4](bug-lead-4-corrupt-seal-is-ignored.md),
 [leaders-1](bug-leaders-1-full-disk-beside-follower-pauses-commits.md),
 [leaders-2](bug-leaders-2-second-credential-holds-limit-at-its-floor.md),
 [leaders-3](bug-leaders-3-vote-goes-to-dead-voter.md),
@@ -279,7 +401,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [leads-2](bug-leads-2-paused-non-voter-consumes-handover.md),
 [leads-3](bug-leads-3-recovery-outruns-newer-non-voter.md),
 [leads-4](bug-leads-4-full-destination-blocks-rereplication.md),
+[leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
+[libraries-1](bug-libraries-1-lookup-returns-another-namespace.md),
+[libraries-4](bug-libraries-4-idempotency-key-white-space-pays-twice.md),
+[libraries-5](bug-libraries-5-go-error-after-commit.md),
+[libraries-7](bug-libraries-7-resend-unknown-refuses-then-commits.md),
+[libraries-8](bug-libraries-8-go-ended-context-is-invalid.md),
+[libraries-10](bug-libraries-10-python-settlement-raises-after-commit.md),
+[libraries-11](bug-libraries-11-aborted-partial-refund-refunds-everything.md),
 [limits-2](bug-limits-2-node-file-exceeds-credential-size.md),
 [limits-7](bug-limits-7-deep-capture-chain-cannot-be-refunded.md),
 [limits-9](bug-limits-9-audit-pauses-commits.md),
@@ -300,10 +430,17 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [manuals-3](bug-manuals-3-node-add-chooses-removed-id.md),
 [manuals-4](bug-manuals-4-replay-cancels-keyless-creation.md),
 [manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
+[migration-4](bug-migration-4-restore-into-older-deployment-aborts.md),
+[migration-6](bug-migration-6-old-refunds-bypass-memory-budget.md),
+[migration-8](bug-migration-8-locked-ledger-starts-with-no-release.md),
+[migration-10](bug-migration-10-upgrade-extends-outdated-archive.md),
 [money-1](bug-money-1-message-completes-partial-row.md),
 [money-2](bug-money-2-followed-export-waits-after-restore.md),
 [money-3](bug-money-3-keyless-creation-commits-after-cancel.md),
 [money-4](bug-money-4-rows-with-asset-id-dropped-as-titles.md),
+[newcomer-2](bug-newcomer-2-import-frees-held-funds.md),
+[newcomer-4](bug-newcomer-4-resend-after-restore-pays-order-twice.md),
+[newcomer-5](bug-newcomer-5-repeated-rehearsal-restores-nothing.md),
 [operator-1](bug-operator-1-declare-lost-unroutable-after-replacement.md),
 [operator-2](bug-operator-2-revoked-token-reads-later-payments.md),
 [operator-3](bug-operator-3-tolerates-ignores-failed-link.md),
@@ -330,8 +467,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [portals-3](bug-portals-3-backoff-delays-indexer-failover.md),
 [portals-4](bug-portals-4-closing-recipe-leaves-account-open.md),
 [portals-5](bug-portals-5-export-resends-pages-on-a-slow-link.md),
+[readers-1](bug-readers-1-respelled-settlement-key.md),
+[readers-2](bug-readers-2-rows-without-an-amount.md),
+[readers-3](bug-readers-3-namespace-cannot-import-settlements.md),
+[readers-6](bug-readers-6-import-exits-0-with-unpaid-rows.md),
+[readers-9](bug-readers-9-split-number-before-last-amount.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
+[recovery-1](bug-recovery-1-read-error-at-start-discards-history.md),
+[recovery-3](bug-recovery-3-unread-log-segment-is-deleted.md),
 [relays-1](bug-relays-1-second-relay-misses-the-cut.md),
 [replays-1](bug-replays-1-replayed-suspension-has-no-period.md),
 [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md),
@@ -350,6 +494,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md),
 [reports-7](bug-reports-7-truncated-s3-listing-restores-old-block.md),
 [reports-8](bug-reports-8-http-proxy-receives-archive-unencrypted.md),
+[reports-21](bug-reports-21-small-data-frames-close-connection.md),
+[reports-28](bug-reports-28-busy-http2-connection-is-evicted.md),
+[reports-30](bug-reports-30-failed-retire-cannot-be-repeated.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
 [restores-3](bug-restores-3-old-init-restores-without-lock.md),
@@ -367,14 +514,29 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
-[runner-1](bug-runner-1-follower-lowers-admission-limit.md),
+[rules-1](bug-rules-1-large-family-halts-ledger.md),
+[rules-2](bug-rules-2-family-lookup-exhausts-memory.md),
+[rules-3](bug-rules-3-count-limit-under-old-rules-ends-ledger.md),
+[rules-7](bug-rules-7-refusals-exhaust-all-replicas.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
+[safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md),
 [safety-10](bug-safety-10-empty-id-list-pays-twice.md),
 [safety-11](bug-safety-11-trial-restore-supersedes-backup.md),
 [safety-12](bug-safety-12-restored-ledger-ignores-lost-min-block.md),
-[safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
-[safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md),
+[scopes-1](bug-scopes-1-scoped-certificate-repeats-old-refund.md),
+[scopes-7](bug-scopes-7-scoped-feed-pages-bypass-memory-budget.md),
+[scopes-8](bug-scopes-8-hold-lookups-bypass-memory-budget.md),
+[scopes-12](bug-scopes-12-cancel-of-ledger-id-answers-cancelled.md),
+[seals-1](bug-seals-1-plain-bootstrap-founds-refused-restore.md),
+[seals-2](bug-seals-2-one-unmounted-node-halts-restart.md),
+[seals-6](bug-seals-6-leader-deletes-tails-of-outdated-copy.md),
+[seals-7](bug-seals-7-restore-of-a-rehearsal-seals-production.md),
+[seals-8](bug-seals-8-verify-accepts-missing-tail-or-point.md),
+[seals-9](bug-seals-9-open-hold-waits-for-the-archive.md),
+[seals-10](bug-seals-10-leader-without-archive-ignores-seal.md),
+[seals-11](bug-seals-11-offline-backup-prefers-a-forked-copy.md),
+[seals-12](bug-seals-12-resumed-cluster-commits-after-its-seal.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
@@ -384,7 +546,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [stalls-2](bug-stalls-2-third-replay-lifts-freeze.md),
 [storage-1](bug-storage-1-colliding-ids-stop-all-nodes.md),
 [storage-2](bug-storage-2-two-counters-scan-all-history.md),
-[storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [storage-4](bug-storage-4-repair-widens-dense-ranges.md),
 [storage-5](bug-storage-5-corrupt-block-fails-other-ids.md),
 [storage-6](bug-storage-6-idle-log-index-memory.md),
@@ -402,11 +563,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [sweep-5](bug-sweep-5-simulated-operator-omits-a-loss.md),
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
+[sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
 [tally-asset](bug-tally-asset-code-equals-another-id.md),
-[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md),
 [tenants-2](bug-tenants-2-two-holds-share-an-expiry-id.md),
 [tenants-3](bug-tenants-3-settlement-request-reveals-hidden-legs.md),
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
@@ -434,25 +595,3 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md),
 [wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md),
 [wallet-4](bug-wallet-4-caller-states-legacy-remainder.md).
-
-### Partly fixed
-
-[known-16](bug-known-16-failure-during-recovery-halts.md),
-[known-19](bug-known-19-many-clients-collapse.md),
-[known-20](bug-known-20-archive-falls-behind.md),
-[known-21](bug-known-21-second-voter-crash-halts.md),
-[ties-1](bug-ties-1-backlog-drains-slowly.md),
-[window-1](bug-window-1-overload-onset-causes-resends.md),
-[known-26](bug-known-26-peer-messages-panic-or-expand.md),
-[known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
-[leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
-[sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
-[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
-
-### Not reached
-
-[memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
-[rounds-4](bug-rounds-4-one-hop-per-round.md),
-[rows-1](bug-rows-1-return-of-demoted-rows.md),
-[snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
-[sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md).

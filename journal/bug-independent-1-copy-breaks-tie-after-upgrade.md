@@ -1,6 +1,6 @@
 # independent-1: A copy breaks a tie right after an upgrade
 
-Status: fixed
+Status: fixed, except if every replica has a gap
 
 **Found by** a model, in the [independent check](independent-check.md) of 0.5.0.
 

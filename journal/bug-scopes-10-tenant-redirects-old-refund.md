@@ -1,6 +1,6 @@
 # scopes-10: A tenant redirects another's refund to its own account
 
-Status: fixed
+Status: fixed, except for a capture that 0.5.0 has committed with a forged payer
 
 **Found by** the tester `scopes`, a model, on 0.5.0.
 

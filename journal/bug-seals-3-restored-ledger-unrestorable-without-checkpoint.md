@@ -1,6 +1,6 @@
 # seals-3: One corrupt checkpoint makes a restored ledger unrestorable
 
-Status: fixed
+Status: fixed, except for a ledger that an earlier release has restored into another archive
 
 **Found by** the tester `seals`, a model, on 0.5.0.
 

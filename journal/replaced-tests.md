@@ -1,6 +1,7 @@
-# Are the replaced tests of 0.4.0 as strict?
+# Are the replaced tests as strict?
 
-A fault test keeps its limits, timing, workload and seed. A wrong one is replaced by one as strict.
+A fault test keeps its limits, timing, workload and seed. A wrong one is replaced by one as strict. The newest review, of [0.6.0](#060), is last.
+
 A model that wrote none of these changes compared the tests of `29d8d292` with those of `d35f26b5`. The verdicts are model-labelled.
 
 It read the diffs of the system tests, the Python tests, and the simulator's scenarios and checks. Of the other Rust tests, it read only the hunks
@@ -162,14 +163,13 @@ Of the unit tests and the recipes' tests, it read only the hunks that remove an 
 
 ## Review of the changes after `14d9c165`
 
-A model that wrote none of these changes read them. The verdicts are model-labelled.
+A model that wrote none of these changes read them, up to `50732311`. The verdicts are model-labelled.
+[Changing the rows](changing-rows.md) and the marker `intermittent_bug`, which let a test pass with or without its bug, were both removed before a release.
 
 | Tests | Verdict |
 | --- | --- |
 | `random_blocks_of_released_rules_have_the_released_effects` | As strict for what is stored. The new hashes pass against the earlier executor. |
 | `formats_are_stable`, the `block` fixtures, and the test of one sweep pass | As strict, and stricter |
-| The wording of the error for an unknown row; the simulator's budget of data loss, as a quorum | Equal while the rows do not change |
-| The check of a move counts a majority of the voting rows | Equal outside a joint configuration. Inside one, the target rows are checked when it ends. |
 | rounds-2 passes, and moved to `regions.rs` | Same faults and bound |
 | `voters_recover_with_a_round_trip_of_1100_ms`, the slow page, the leader's short pause, and the count of frames | As their section states. The 32 cuts follow from the cut window, and no earlier passing case has a lower bound. |
 | The scenarios of `regions.rs` | **Weaker** than in `dad28459`, which added them. The p99 is of 5 s instead of 1 s, a fault's exemption is 5 s instead of 4 s, and an outage lasts 15 s instead of 20 s. They remain stricter than the fault table's windows of 10 s. |
@@ -180,21 +180,12 @@ A model that wrote none of these changes read them. The verdicts are model-label
 | The two scenarios that became expected failures with the one window | **Weaker.** Both passed at `14d9c165`, so they are regressions. Their bounds are unchanged. |
 | `snapshot_transfer_keeps_its_minimum_rate_while_blocks_are_slow` | The minimum rate is as strict, under slower blocks. The throttling is **weaker**: it is required for 4 s instead of 5 s, and no longer with rounds of 55 ms. |
 | The test of the credits' division expects 11 announcements instead of 12 | As strict. It now names the connections, and the credits are the same. |
-| The latency of five rows | **Weaker** in the first 5 s after the return, as its section states. Only the case with early cuts has the expected failure. All other windows keep their bounds. |
 | The archive outage with early cuts, and the expected failure of snapshots-1 | Stricter. The wrong snapshot's test only moved its steps into a function. |
-| The three tests with `intermittent_bug` | The tests of known-16 and leads-5 are at least as strict, but neither detects a fix. `test_saturated_links_of_12_nodes` is **weaker**: a tolerated gap of 2 to 4 s also skips the memory check and the check that the links were saturated. |
 | The unit tests of the gateway's pacer and its lock | Mechanism deleted. The system tests of bulk batches remain. |
 
 The reviewer itself changed two tests. The feed's test of a crash now reads with the role `read`, and leaves a node after 5 s. The check of moves counts a diverged node's blocks ([sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md)).
 
-## Changing rows
-
-| Tests | Change | Verdict |
-| --- | --- | --- |
-| `validates_commands_and_accepts_repetitions` | Expects the rows that exist in the error for an unknown row, because their numbers can have gaps. | As strict |
-| The simulator's check of ended moves | Requires a majority of the voting rows. | Equal outside a joint configuration, whose target rows have a check of their own. |
-
-### One window per node
+## One window per node
 
 | Tests | Change | Verdict |
 | --- | --- | --- |
@@ -205,12 +196,40 @@ The reviewer itself changed two tests. The feed's test of a crash now reads with
 
 `capacity_equals_that_of_default_blocks_at_twice_the_load` and `congestion_of_rounds_ends_after_a_burst_in_every_seed` became expected failures, with unchanged bounds: window-1 and ties-1.
 
-## Bugs that show in some runs
+## 0.6.0
 
-A strict expected failure fails the run when its bug does not show. Three tests now show theirs only sometimes, so `intermittent_bug` tolerates a pass, and one described detection. Their bounds and loads are unchanged.
+A model that wrote none of these changes gave the verdicts, which are model-labelled. It compared `50732311` with `f6dc749c`, and ran nothing.
+It read every hunk that removes or changes a line of a test, a harness or the simulator, apart from imports. It judged the deleted files of `row add` and `row remove` by their tests' names.
 
-| Test | Tolerated | Still fails | Verdict |
-| --- | --- | --- | --- |
-| `test_failure_during_a_recovery_does_not_halt_commits` | The halt of known-16, which a faster catch-up can avoid | Commits that do not resume; this check is new | Stricter for the product. It no longer notices a fix. |
-| `test_http_payments_keep_up_with_commands_while_the_ledger_is_slow` | Fewer HTTP commits than commands, but at least 4 | Fewer than 4 | The same |
-| `test_saturated_links_of_12_nodes` | A gap from 2 to 4 s, which also skips the check of memory | Everything else | **Weaker.** It records the regression [window-2](bug-window-2-saturated-links-pause-commits.md). |
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `congestion_of_rounds_ends_after_a_burst` | It began to fail. As `..._within_a_minute_after_a_burst`, it waits 42 s longer, and seed 0 joined the expected failure of [ties-1](bug-ties-1-backlog-drains-slowly.md). | **Weaker:** 58 s instead of 16 s. In 0.5.0, all nine seeds passed the old bound, so this records a regression. The bounds during the burst and the next 15 s are unchanged. |
+| `test_http_payments_keep_up_with_commands_while_the_ledger_is_slow` | Requires at least 4 HTTP commits, and at most 2 fewer than commands, instead of as many. It is no longer an expected failure. | **Weaker** bound, by a third of about six payments. The run that showed [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md) last, 5 against 6, now passes. With `intermittent_bug`, CI had tolerated any count from 4 to 9. |
+| `latency_of_five_rows_holds_through_a_region_and_a_later_crash`, also with early cuts | The outage lasts 15 s instead of 75 s, and has no third failure, which needed a demotion. | **Weaker** in duration. The removal of demotion had also restored 500 ms for the first 5 s of the return. That failed with early cuts, and both cases are back at 2 s. Only the case with early cuts has the expected failure of [listed-26](bug-listed-26-return-of-a-region-exceeds-the-latency.md). |
+| `key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace` | Became an expected failure, with the restored hash of 0.5.0. The expected failure with a searched key is deleted. | **Weaker:** [tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md) again needs no search. The deleted test also asserted that the conflict moves no money, and this one does not. |
+| `rows_upgrade_in_turn_under_the_load_of_an_older_client` | Replaced by `rules_rise_while_a_node_stays_down_*`: a full stop, with one node declared lost and later emptied. | Same load and history check. **Weaker** in that no node of two releases runs together, a promise that is withdrawn. The refusal of an older release needs only one of three older nodes to exit, and no longer beside a running cluster. |
+| The simulator's record of outcomes | For a client with ranges, `account_not_permitted` and `payment_not_found` count as "stored nothing". The latter need not be as new as the client's last block. | **Weaker** for those clients, which are new, but take a share of the calls. Nothing checks that such a denial was justified. Other clients are checked as before. |
+| Seeded runs | Clients have credentials, and an upgrade is a full stop under load after which a minority stays down. | More coverage, and new checks of actors and checkpoints. **Weaker** for pinned seeds, which now replay other runs, and may miss their triggers. That was not checked. |
+| `family_id_finds_every_settlement_wherever_it_is_stored` | Replaced by `parent_finds_its_settlements_wherever_they_are_stored`, with 12 cases instead of 16, and 20 parents instead of 40. | Stricter for new entries: refusals, ranges and an index rebuild. **Weaker** for those that 0.5.0 indexed by family, which have one unit test of three blocks instead of random merges, restarts and deletions. |
+
+### As strict, or stricter
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `test_saturated_links_of_12_nodes` | A strict expected failure of [window-2](bug-window-2-saturated-links-pause-commits.md), which also requires 90% of the links' capacity. | Stricter than with `intermittent_bug`: memory and saturation are always checked. It still tolerates gaps of 4 s, where 0.5.0 passed with 2 s. Because of the new rate bound, it would not notice a fix of the gap alone. |
+| `test_failure_during_a_recovery_does_not_halt_commits` | As `test_commits_resume_after_*`, it lacks the check of the gap. A simulation is the expected failure of known-16. | As strict on real processes, where that gap was tolerated. Stricter in that a fix is noticed. |
+| `known_bug_capacity_equals_that_of_default_blocks_at_twice_the_load` | Tries up to 128 seeds, because seed 0 began to pass. | Stricter, with the same bounds. |
+| `national_run_of_two_generators_*` | Half of the accounts at twice the rate. The verifier ignores expiries on other runs' accounts. | As strict: no assertion changed, and each account has four times the load. A new unit test keeps the violation on the run's own accounts. |
+| The tests, probes and planted bugs of changing rows, and the expected failures of rows-1 and rows-2 | Deleted. The checks of moves, votes and data loss count a plain majority again. | Mechanism deleted. As strict for fixed rows. |
+| `checksum_covers_every_field_of_a_hold_and_of_a_capture`, and the samples of blocks and settlement IDs | Deleted with its hash, and restored. | Stricter: the checksum covers the whole encoded body again, the samples equal those of 0.5.0, and a new test pins its effects. |
+| Wire samples, `files_have_fixed_bytes` and the other fixed hashes, the refusals of newer formats | Follow wire 6 and disk 4. | As strict. What 0.5.0 stored must still decode, and `disk-v3` is now required. That only the version field changed the hashes is their author's statement. |
+| Go's `TestEndedContextSendsNothing`, Python's `test_result_of_another_operation_raises` | Expect no status and `unknown`, instead of `Invalid` and an exception. | As strict. The conformance suite is stricter: it no longer accepts the exception. |
+| `legacy_state_of_a_caller_*`, `caller_can_neither_take_*`, `legacy_state_never_raises_a_remainder` | Any `legacy` field of a caller is invalid. The check of its leg count is gone with that input. | Stricter, with the same remainders and balances. |
+| `bootstrap_continues_an_interrupted_restore`, `bad_object_fails_the_restore_*`, `create_ledger_with_wrong_supply` | Assert the refusals of seals-1 and newcomer-5, where they had relied on those bugs. | Stricter. They reach the same later assertions. |
+| Lookups in `scopes.rs` and `scope_boundaries.rs` | Name a payment of `global` as `ledger:UUID`. One also expects `leg`. | As strict, and stricter. |
+| `width_that_the_sample_finds_*` | Pads to 40 digits instead of 30. | As strict. New tests cover 6 and 32 digits outside the sample, and known-10 has expected failures again. |
+| `family_is_found_in_every_block_*`, the client's `legacy_settlements::tests`, `restore_continues_from_history_*` | A repeated ID instead of a family, the batched reader, and the new deleter. | As strict, with the same values. |
+| The simulator's audit and settlements | Reads up to 511 settlements per parent, and states no `legacy` field. | As strict: a longer list fails the run. |
+| `new_clients_avoid_a_late_row_during_an_upgrade`, `node_files_of_an_earlier_release_*`, `validates_commands_*`, a mock reply of Python, fakes and harnesses | New versions, texts, fields and signatures. | As strict. |
