@@ -15,7 +15,7 @@ Status: fixed
 | The sequencer revokes expired credentials | Another kind of entry, and it stops during a halt too. |
 | **Block time, or else the earlier of a node's clock and the own one** | Chosen. Any one of the three may be wrong. |
 
-**Fix.** All three use `LedgerClock`, which samples a node's status and advances it with the monotonic clock.
+**Fix.** The command [asks all nodes](bug-parents-2-command-on-fast-node-extends-expiry.md). Gateways and indexers use `LedgerClock`, which samples a node's status and advances it with the monotonic clock.
 
 **Cost.** While any token has an expiry, a busy gateway requests one status every 10 s, and its first request waits for one.
 

@@ -12,7 +12,7 @@ from mergeledger import Client, Leg, Transfer
 
 from harness.checks import check_promise, require_condition, wait_until
 from harness.cluster import OVERDRAFT_FLOOR
-from harness.deployment import create_row_deployment
+from harness.deployment import Deployment, create_row_deployment
 from harness.local_cluster import start_local_cluster
 from harness.operations import build_mint, build_operation, build_transfer
 from harness.programs import (
@@ -287,3 +287,21 @@ def test_token_expires_on_time_beside_slow_clocks():
 
 def test_token_expires_on_time_beside_fast_clocks():
     check_token_expiry("+1d")
+
+
+def test_command_on_a_node_with_a_fast_clock_does_not_extend_a_lifetime():
+    """parents-2. The command asks a random node, so it creates many tokens."""
+    cluster, prefix = Deployment([{}] * 3), format_clock_prefix("+1d")
+    cluster.bootstrap_ledger()
+    cluster.stop_nodes(2)
+    cluster.node_prefixes[2] = prefix
+    cluster.start_nodes(2)
+    cluster.wait_for_healthy_state()
+    tokens = []
+    for index in range(30):
+        arguments = ["token", "create", "--name", f"t{index}", "--role", "read"]
+        command = cluster.format_command([*arguments, "--expires-in", "1s"], "admin")
+        tokens.append(run_program(*prefix, *command).stdout.strip())
+    time.sleep(3)
+    statuses = [cluster.send_request("/v1/assets", token=token)[0] for token in tokens]
+    check_promise(set(statuses) == {401}, f"the expired tokens get {statuses}")

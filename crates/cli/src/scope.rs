@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use mergeledger_client::{Client, LedgerClock};
+use mergeledger_client::Client;
 use mergeledger_schema::format_timestamp;
 use mergeledger_types::{AccountSet, Action, Actions, Namespace, Role, Scope};
 use serde::Serialize;
@@ -37,12 +37,20 @@ pub struct ScopeOptions {
     expires_in: Option<Duration>,
 }
 
+/// No node's time is before block time, so neither a slow nor a fast minority moves the result.
+async fn read_earliest_node_time(client: &Client) -> anyhow::Result<Duration> {
+    let statuses = client.get_node_statuses().await.into_iter().filter_map(|it| it.1.ok());
+    let micros = statuses.map(|status| status.time_micros).min();
+    micros.map(Duration::from_micros).context("no node has answered with its time")
+}
+
 impl ScopeOptions {
     /// Returns the role, and the scope that replaces it unless it is the only option.
     pub async fn resolve_scope(self, client: &Client) -> anyhow::Result<(Role, Option<Scope>)> {
-        let clock = LedgerClock::new(client.clone());
-        clock.synchronize_time().await?;
-        let now = Duration::from_micros(clock.get_time_micros().expect("clock is synchronized"));
+        let now = match self.expires_in {
+            Some(_) => read_earliest_node_time(client).await?,
+            None => Duration::ZERO,
+        };
         let role_actions = self.role.map(Actions::from).unwrap_or_default();
         let compute_expiry = |lifetime: Duration| {
             ensure!(!lifetime.is_zero(), "--expires-in must be above 0");

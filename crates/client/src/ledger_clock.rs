@@ -1,4 +1,4 @@
-//! The time against which gateways, indexers and commands judge the expiry of a credential.
+//! The time against which gateways and indexers judge the expiry of a credential.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, UNIX_EPOCH};

@@ -36,8 +36,8 @@ pub(crate) struct PendingBody {
     encoding: Result<(), Problem>,
     /// After `Expect: 100-continue` the caller sends nothing unless the body is polled.
     has_expectation: bool,
-    /// Otherwise a proxy can end an aborted upload like a complete one.
-    has_declared_length: bool,
+    /// It has no declared length, so a proxy can end an aborted upload like a complete one.
+    pub needs_complete_json: bool,
     overhead_bytes: usize,
 }
 
@@ -47,9 +47,9 @@ impl PendingBody {
             body,
             encoding: check_encoding(headers),
             has_expectation: headers.contains_key(header::EXPECT),
-            has_declared_length: match *version {
-                Version::HTTP_2 => headers.contains_key(header::CONTENT_LENGTH),
-                _ => !headers.contains_key(header::TRANSFER_ENCODING),
+            needs_complete_json: match *version {
+                Version::HTTP_2 => !headers.contains_key(header::CONTENT_LENGTH),
+                _ => headers.contains_key(header::TRANSFER_ENCODING),
             },
             overhead_bytes: REQUEST_OVERHEAD_BYTES.max(count_uri_bytes(uri)),
         }
@@ -79,7 +79,7 @@ impl PendingBody {
         if bytes.starts_with(BYTE_ORDER_MARK) {
             bytes.drain(..BYTE_ORDER_MARK.len());
         }
-        if !self.has_declared_length
+        if self.needs_complete_json
             && serde_json::from_slice::<IgnoredAny>(&bytes).is_err_and(|error| error.is_eof())
         {
             return Err(create_incomplete_body_problem(

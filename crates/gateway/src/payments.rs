@@ -95,8 +95,7 @@ pub(crate) async fn get_payment(request: ApiRequest) -> Result<Json<PaymentRespo
     responses((status = OK, description = "The ID's final outcome", body = ResultResponse), WriteProblems)
 )]
 pub(crate) async fn cancel_payment(mut request: ApiRequest) -> SubmitResponse {
-    // Only its memory permit is used.
-    let _body = request.read_text(PoolKind::Single).await?;
+    let _memory_permit = request.skip_body().await?;
     submit_operation(&request.caller, parse_path_id(&request)?, Body::Cancel).await
 }
 

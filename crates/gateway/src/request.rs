@@ -11,7 +11,7 @@ use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use crate::body::{PendingBody, RequestText};
-use crate::body_budget::PoolKind;
+use crate::body_budget::{MemoryPermit, PoolKind};
 use crate::content_coding::ContentCoding;
 use crate::reads::{ReadConsistency, ReadParameters};
 use crate::submission::IdempotencyKey;
@@ -66,6 +66,13 @@ impl ApiRequest {
 
     pub fn take_key(&mut self) -> Result<IdempotencyKey, Problem> {
         self.key.take().expect("a handler takes the key once")
+    }
+
+    /// For a write whose body has no meaning. The handler keeps the permit until it has answered.
+    pub async fn skip_body(&mut self) -> Result<MemoryPermit, Problem> {
+        let body = self.body.get_mut().expect("it is never locked").as_mut();
+        body.expect("a handler reads the body once").needs_complete_json = false;
+        Ok(self.read_text(PoolKind::Single).await?.memory_permit)
     }
 
     pub async fn read_text(&mut self, kind: PoolKind) -> Result<RequestText, Problem> {

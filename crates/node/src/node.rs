@@ -440,6 +440,12 @@ impl Node {
         )
     }
 
+    /// Returns the newest block that the node knows, and its time in microseconds.
+    pub fn find_last_block_time(&self) -> Option<(BlockNumber, u64)> {
+        let cut = self.context.feed.find_cut(self.context.feed.last_block)?;
+        Some((cut.block, cut.timestamp_micros))
+    }
+
     /// `last_blocks` are those of a tail that this node has written to the archive.
     pub fn record_tail(&mut self, last_blocks: &[(ShardId, BlockNumber)]) {
         for &(shard, block) in last_blocks {

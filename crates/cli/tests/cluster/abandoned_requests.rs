@@ -63,3 +63,16 @@ fn upload_without_a_length_refunds_nothing_unless_its_json_is_complete() {
     assert_eq!(post_refund("whole", "Content-Length: 0\r\n\r\n"), "201");
     assert_eq!(http.get_balance(2), 1_000_000);
 }
+
+/// senders-3
+#[test]
+fn cancel_needs_neither_a_body_nor_its_length() {
+    let (_cluster, http) = start_cluster("");
+    let stream = http.send_bytes(&format!(
+        "POST /v1/payments/order/cancel HTTP/1.1\r\nAuthorization: Bearer {}\r\n\
+         Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        http.token
+    ));
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.contains("200 OK") && response.contains("cancelled"), "{response}");
+}

@@ -183,8 +183,7 @@ impl Cluster {
     /// Records the time of the newest cut of some node, and returns its block.
     pub(crate) fn record_block_time(&mut self) -> Option<BlockNumber> {
         let mut nodes = self.machines.values().filter_map(Machine::get_node);
-        let cut = nodes.find_map(|node| node.get_backup_source())?.last_cut;
-        let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
+        let (block, timestamp_micros) = nodes.find_map(|node| node.find_last_block_time())?;
         self.history.events.push(HistoryEvent::BlockTime { block, timestamp_micros });
         Some(block)
     }

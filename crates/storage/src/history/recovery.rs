@@ -69,6 +69,10 @@ impl FoundFiles {
         let (mut found, mut catalog_ranges) = (Self::default(), Vec::new());
         let (mut retained_ranges, mut id_filters) = (BTreeSet::new(), Vec::new());
         let names = files.table.list_names();
+        let is_archived = |block| {
+            (names.iter())
+                .any(|it| matches!(it.kind, FileKind::Catalog(blocks) if block <= blocks.last))
+        };
         let mut later_names = names.iter().skip(1);
         later_names
             .by_ref()
@@ -98,14 +102,15 @@ impl FoundFiles {
                 FileKind::Checkpoint => read_checkpoint_file(files.create_reader(kind))
                     .map(|loaded| found.checkpoint = Some(loaded)),
             };
-            match result {
-                Err(error @ StorageError::Corrupt { .. }) => {
-                    files.record_corruption(&error);
-                    if let FileKind::IndexRun(_) = kind {
-                        files.remove_file(kind)?;
-                    }
+            let opened = match kind {
+                // No local file can rebuild it.
+                FileKind::IndexRun(range) if is_archived(range.first) => {
+                    files.skip_final_corruption(result)?
                 }
-                result => result?,
+                _ => files.skip_corruption(result)?,
+            };
+            if opened.is_none() && matches!(kind, FileKind::IndexRun(_)) {
+                files.remove_file(kind)?;
             }
         }
         found.catalog = open_catalog(files, catalog_ranges)?;

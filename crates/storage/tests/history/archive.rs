@@ -382,3 +382,24 @@ fn snapshot_needs_no_archive_wherever_the_receivers_history_ends() {
         target.verify_history(&chain).unwrap();
     }
 }
+
+/// recovery-1 and heads-3
+#[test]
+fn read_error_at_the_start_removes_no_catalog_and_no_run_of_deleted_blocks() {
+    for suffix in [".catalog", ".index"] {
+        let (chain, mut replica, recorded) = create_archived_replica(&MIXED_IDS);
+        delete_segments(&replica, recorded).unwrap();
+        let (names, name) = (replica.list_files(""), replica.list_files(suffix).remove(0));
+        let length = replica.read_file(&name).len() as u64;
+        replica.disk.set_unreadable_offset(&name, Some(length - 1));
+        let result = replica.restart();
+        assert!(
+            matches!(result, Err(StorageError::Corrupt { is_read_error: true, .. })),
+            "{result:?}"
+        );
+        assert_eq!(replica.list_files(""), names);
+        replica.disk.set_unreadable_offset(&name, None);
+        replica.restart().unwrap();
+        replica.verify_history(&chain).unwrap();
+    }
+}
