@@ -18,7 +18,7 @@ Status: fixed while the earlier results file exists; open without it
 
 The results alone are no evidence: they may be those of a rehearsal, or of blocks that a restore has lost.
 
-**What remains.** Without the results file, or after a run in which the row was missing or malformed, the second edit pays again. The ledger cannot find it: a key is independent for each parent (S4), the parent selects the shard,
+**What remains.** Without the results file and the [settlement log](bug-senders-1-edited-row-after-interrupted-import.md), the second edit pays again. The ledger cannot find it: a key is independent for each parent (S4), the parent selects the shard,
 and nothing indexes keys. Only a scan of all history would. Deriving the ID from the key alone would lose every stored key. Reserving each key with a cancel would put further records into every feed, and miss what 0.5.0 imported.
 
 **Cost.** One lookup per new settlement row, and one pass over the earlier results. A key cannot be reused for another parent in the next file of the same name, or be the ID of an unrelated payment.

@@ -12,7 +12,7 @@ Status: fixed
 
 **Rejected.** If the text stayed valid as an own ID, a caller that derives a payout's ID from an incoming payment would look up its payout, and get the incoming payment.
 
-**Left.** An import still hashes such a text in its column `id`.
+**Left.** The import, and a cancel in `global`, until [senders-2](bug-senders-2-import-accepts-ledger-wide-id.md).
 
 **Tests.** `test_ledger_wide_id_is_found_but_neither_cancelled_nor_reused` in the conformance suite, and `scopes::lookups_and_cancels_do_not_confuse_own_and_ledger_wide_ids` in the `cluster` test.
 

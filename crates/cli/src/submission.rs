@@ -33,7 +33,9 @@ pub async fn submit_operation(
     body: Body,
 ) -> CommandResult {
     let OperationId { id, text } = id.id.unwrap_or_else(|| generate_payment_id().into());
-    if let Err(message) = OperationId::check_own_id(&text, &client.get_scope().namespace) {
+    if let Err(message) =
+        OperationId::check_submitted_id(&text, &body, &client.get_scope().namespace)
+    {
         bail!("this operation {message}");
     }
     let is_cancel = body == Body::Cancel;

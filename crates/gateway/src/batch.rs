@@ -133,9 +133,10 @@ fn parse_operations(
                     create_denial_problem(&format!("operations[{index}]"), denial)
                 })?;
                 if let Entry::Submitted { id } = &entry {
-                    OperationId::check_own_id(id, &scope.namespace).map_err(|message| {
-                        Problem::from_ledger_wide_id(&format!("operations[{index}]"), &message)
-                    })?;
+                    OperationId::check_submitted_id(id, &operation.body, &scope.namespace)
+                        .map_err(|message| {
+                            Problem::from_ledger_wide_id(&format!("operations[{index}]"), &message)
+                        })?;
                 } else {
                     memory.reserve_bytes(SETTLEMENT_BYTES)?;
                 }

@@ -68,7 +68,7 @@ pub(crate) async fn submit_operation(
     OperationId { id, text }: OperationId,
     body: Body,
 ) -> SubmitResponse {
-    OperationId::check_own_id(&text, &caller.get_scope().namespace)
+    OperationId::check_submitted_id(&text, &body, &caller.get_scope().namespace)
         .map_err(|message| Problem::from_ledger_wide_id("this operation", &message))?;
     let is_cancel = body == Body::Cancel;
     let is_update = matches!(body, Body::UpdateAccount { .. });

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use mergeledger_types::{AccountId, Namespace, PaymentId};
+use mergeledger_types::{AccountId, Body, Namespace, PaymentId};
 use uuid::{Uuid, fmt::Hyphenated, uuid};
 
 use crate::parse_integer;
@@ -51,10 +51,32 @@ impl OperationId {
             Self::derive_payment_id(text)?
         ))
     }
+
+    /// Like [`Self::check_own_id`]. In `global`, the text is an own ID, but the answer to its cancel
+    /// would be taken for the outcome of the UUID.
+    pub fn check_submitted_id(
+        text: &str,
+        body: &Body,
+        namespace: &Namespace,
+    ) -> Result<(), String> {
+        Self::check_own_id(text, namespace)?;
+        let Some(ledger_id) = parse_prefixed_id(text).filter(|_| *body == Body::Cancel) else {
+            return Ok(());
+        };
+        Err(format!(
+            "cancels {text}, but that prefix marks a ledger-wide ID only in a namespace. Cancel \
+             {ledger_id} without it, or {} for an own operation that was submitted with this text",
+            Self::derive_payment_id(text)?
+        ))
+    }
 }
 
 fn parse_ledger_id(text: &str, namespace: &Namespace) -> Option<PaymentId> {
-    text.strip_prefix("ledger:").filter(|_| !namespace.is_global())?.parse().ok()
+    parse_prefixed_id(text).filter(|_| !namespace.is_global())
+}
+
+fn parse_prefixed_id(text: &str) -> Option<PaymentId> {
+    text.strip_prefix("ledger:")?.parse().ok()
 }
 
 impl FromStr for OperationId {

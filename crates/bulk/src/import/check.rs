@@ -9,7 +9,7 @@ use mergeledger_types::{
     Account, BlockNumber, PaymentId, PaymentSettlements, SettlementRange, StoredOperation,
 };
 
-use super::edited_rows::{check_plain_ids, check_previous_results};
+use super::edited_rows::{check_plain_ids, check_previous_results, check_settlement_logs};
 use super::moved_amounts::list_moved_amounts;
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
@@ -68,6 +68,7 @@ async fn plan_file<R: Record>(
         .try_buffered(PREFETCHED_WINDOW_COUNT);
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
     let (mut file_respellings, mut new_keys, mut first_block) = (Vec::new(), Vec::new(), None);
+    let mut settlement_ids = Vec::new();
     while let Some(state) = states.next().await {
         let WindowState { entries, block, accounts, operations, respellings, parents } = state?;
         first_block.get_or_insert(block);
@@ -88,6 +89,8 @@ async fn plan_file<R: Record>(
             });
             let is_new_payment = stored.is_none() && entry.get_payment().is_some();
             if is_new_payment { &mut new_keys } else { &mut keys }.extend(entry.key);
+            let settlement = entry.get_payment().filter(|it| it.get_settlement().is_some());
+            settlement_ids.extend(settlement.map(Record::get_operation_id));
             let planned_legs = std::mem::take(&mut planner.planned_legs);
             if entry.get_payment().is_some_and(PaymentRecord::has_implicit_amount) {
                 let stored_legs = stored.as_ref().and_then(|it| it.actual_legs.as_deref());
@@ -100,8 +103,11 @@ async fn plan_file<R: Record>(
         on_progress(report.rows);
     }
     join_task(reader).await?;
+    new_keys.sort_unstable();
+    plan.unlogged_settlement_ids =
+        check_settlement_logs::<R>(client, &input.options, &new_keys, settlement_ids).await?;
     if let Some(block) = first_block.filter(|_| !new_keys.is_empty()) {
-        check_previous_results::<R>(client, &input.options, &mut new_keys, block).await?;
+        check_previous_results::<R>(client, &input.options, &new_keys, block).await?;
     }
     // The longer vector is extended, so that the keys are not in memory twice.
     if new_keys.len() > keys.len() {

@@ -2,22 +2,23 @@
 //!
 //! A settlement's ID derives from its parent and its key, so such a row has an unused ID, and the
 //! ledger would apply it again instead of refusing it as `id_conflict`. The ledger has no index by
-//! key either, so only the results file of an earlier run tells which block has the settlement.
+//! key either, so only the settlement log or the results file of an earlier run leads to the settlement.
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use foldhash::HashMap;
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{OperationId, quote_text};
-use mergeledger_types::{BlockNumber, Body, PaymentId, StoredOperation};
+use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
+use super::settlement_log::{LogRow, read_log};
 use super::{Entry, ImportOptions, Record, derive_results_path};
 use crate::BulkError;
 use crate::rows::{Columns, RowReader};
 
-/// Bounds the memory for the rows of a results file.
+/// Bounds the memory for the rows of a results file or a settlement log.
 const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 
 const ADVICE: &str = "restore the row if it was edited, or give a new payment another id";
@@ -54,24 +55,92 @@ pub(super) async fn check_plain_ids<R: Record>(
     Err(BulkError::Malformed { line: entries[index].lines[0], message })
 }
 
-/// Fails if a results file lists one of `new_keys` with a block in which a settlement has committed
+fn list_results_paths(options: &ImportOptions) -> Vec<PathBuf> {
+    let default_path = derive_results_path(&options.input_path);
+    let other_path = options.results_path.clone().filter(|path| *path != default_path);
+    other_path.into_iter().chain([default_path]).collect()
+}
+
+fn contains_key<R: Record>(sorted_keys: &[R::Key], id: &str) -> bool {
+    R::parse_key(id).is_ok_and(|key| sorted_keys.binary_search(&key).is_ok())
+}
+
+fn derive_ledger_key(client: &Client, id: &str) -> Option<PaymentId> {
+    Some(client.get_scope().namespace.derive_ledger_id(OperationId::derive_payment_id(id).ok()?))
+}
+
+/// Fails if a settlement log lists one of the sorted `new_keys` with a committed settlement that is
+/// not among `settlement_ids`, the file's own. Returns those of them that no log lists, sorted.
+pub(super) async fn check_settlement_logs<R: Record>(
+    client: &Client,
+    options: &ImportOptions,
+    new_keys: &[R::Key],
+    mut settlement_ids: Vec<PaymentId>,
+) -> Result<Vec<PaymentId>, BulkError> {
+    settlement_ids.sort_unstable();
+    let (mut is_logged, mut candidates) = (vec![false; settlement_ids.len()], Vec::new());
+    for path in list_results_paths(options) {
+        for row in read_log(&path) {
+            let row = row?;
+            let Ok(settlement_id) = row.settlement_id.parse() else { continue };
+            if let Ok(index) = settlement_ids.binary_search(&settlement_id) {
+                is_logged[index] = true;
+            } else if contains_key::<R>(new_keys, &row.id) {
+                candidates.push((settlement_id, row));
+                if candidates.len() == MAX_CANDIDATE_COUNT {
+                    check_log_rows(client, std::mem::take(&mut candidates)).await?;
+                }
+            }
+        }
+    }
+    check_log_rows(client, candidates).await?;
+    let mut is_logged = is_logged.into_iter();
+    settlement_ids.retain(|_| is_logged.next() == Some(false));
+    Ok(settlement_ids)
+}
+
+/// Only the ledger's record is evidence, because the row may be unsent, or sent to another ledger.
+async fn check_log_rows(client: &Client, rows: Vec<(PaymentId, LogRow)>) -> Result<(), BulkError> {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let ids = Vec::from_iter(rows.iter().map(|(id, _)| *id));
+    let operations = client.find_payments(&ids, Consistency::Current).await?;
+    for ((_, row), stored) in rows.iter().zip(operations) {
+        if let Some(stored) = stored
+            && let Body::Settlement(settlement) = &stored.operation.body
+            && stored.outcome.get_refusal().is_none()
+            && Some(settlement.key) == derive_ledger_key(client, &row.id)
+        {
+            return Err(create_edit_error(row.line, &row.id, settlement));
+        }
+    }
+    Ok(())
+}
+
+fn create_edit_error(line: u64, id: &str, settlement: &Settlement) -> BulkError {
+    let (id, kind) = (quote_text(id), settlement.action.as_str());
+    let message = format!(
+        "an earlier run has applied the id {id} from this line as a {kind} of {}, \
+         but its row now has another kind or settled_payment_id; {ADVICE}",
+        settlement.parent
+    );
+    BulkError::Malformed { line, message }
+}
+
+/// Covers the runs of release 0.5.0, which wrote no settlement log.
+///
+/// Fails if a results file lists one of the sorted `new_keys` with a block in which a settlement has committed
 /// under that key. The rows of `new_keys` had no outcome at `last_block`.
 ///
 /// Only the ledger's block is evidence, because the results file may be that of another ledger.
 pub(super) async fn check_previous_results<R: Record>(
     client: &Client,
     options: &ImportOptions,
-    new_keys: &mut [R::Key],
+    new_keys: &[R::Key],
     last_block: BlockNumber,
 ) -> Result<(), BulkError> {
-    let default_path = derive_results_path(&options.input_path);
-    let other_path = options.results_path.as_ref().filter(|path| **path != default_path);
-    for mut reader in
-        other_path.into_iter().chain([&default_path]).filter_map(|it| open_results(it))
-    {
-        new_keys.sort_unstable();
-        let is_new =
-            |id: &str| R::parse_key(id).is_ok_and(|it| new_keys.binary_search(&it).is_ok());
+    for mut reader in list_results_paths(options).iter().filter_map(|it| open_results(it)) {
         let (mut candidates, mut candidate_count) = (Candidates::new(), 0);
         // A killed run can leave an incomplete last row.
         while let Ok(Some(row)) = reader.read_row() {
@@ -79,10 +148,9 @@ pub(super) async fn check_previous_results<R: Record>(
             let id = row.get_text(0).unwrap_or_default().trim_start_matches('\'');
             if let (Ok(Some(line)), Ok(Some(block))) = (row.parse_integer(1), row.parse_integer(2))
                 && (1..=last_block.0).contains(&block)
-                && is_new(id)
-                && let Ok(key) = OperationId::derive_payment_id(id)
+                && contains_key::<R>(new_keys, id)
+                && let Some(key) = derive_ledger_key(client, id)
             {
-                let key = client.get_scope().namespace.derive_ledger_id(key);
                 candidates
                     .entry(BlockNumber(block))
                     .or_default()
@@ -123,13 +191,7 @@ async fn check_blocks(client: &Client, candidates: Candidates) -> Result<(), Bul
                     && let Some((line, id)) = rows.get(&settlement.key)
                     && record.refusal.is_none()
                 {
-                    let (id, kind) = (quote_text(id), settlement.action.as_str());
-                    let message = format!(
-                        "an earlier run has applied the id {id} from this line as a {kind} of {}, \
-                         but its row now has another kind or settled_payment_id; {ADVICE}",
-                        settlement.parent
-                    );
-                    return Err(BulkError::Malformed { line: *line, message });
+                    return Err(create_edit_error(*line, id, settlement));
                 }
             }
         }

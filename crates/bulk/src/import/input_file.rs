@@ -8,7 +8,7 @@ use std::{mem, ops::ControlFlow};
 
 use futures_util::{Stream, stream};
 use mergeledger_client::Asset;
-use mergeledger_schema::{FieldError, quote_text};
+use mergeledger_schema::{FieldError, OperationId, quote_text};
 use mergeledger_types::Scope;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -194,12 +194,18 @@ impl<R: Record> InputFile<R> {
         RowReader::new(File::open(&self.options.input_path)?, columns)
     }
 
-    /// Rejects a repeated key, and an operation that the scope does not allow.
+    /// Rejects a repeated key, a ledger-wide ID, and an operation that the scope does not allow.
     fn validate_entry(&self, mut entry: Entry<R>) -> Entry<R> {
         entry.record.iter_mut().for_each(|record| record.map_to_namespace(&self.scope.namespace));
         if let Ok(Err(denial)) = entry.record.as_ref().map(|it| it.check_permission(&self.scope)) {
             self.has_forbidden_row.store(true, Ordering::Relaxed);
             let message = denial.to_string();
+            entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
+        }
+        // A settlement's `id` is its key, which no lookup resolves.
+        if entry.get_payment().is_some_and(|it| it.get_settlement().is_none())
+            && let Err(message) = OperationId::check_own_id(&entry.id, &self.scope.namespace)
+        {
             entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
         }
         let is_repeated = |key| self.repeated_keys.binary_search(&key).is_ok();

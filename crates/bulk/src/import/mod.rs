@@ -17,6 +17,7 @@ mod planner;
 mod report;
 mod respelling;
 mod results;
+mod settlement_log;
 mod spill_map;
 mod stage;
 mod truncation;
@@ -249,7 +250,8 @@ async fn process_windows<R: Record>(
         })
         .buffered(R::CONCURRENT_WINDOW_COUNT);
     let mut report = ImportReport::default();
-    while let Some((window_report, results)) = windows.next().await {
+    while let Some(window) = windows.next().await {
+        let (window_report, results) = window?;
         results_file.write_rows(&results).await?;
         if window_report.unknown > 0 || window_report.skipped > 0 || window_report.is_forbidden {
             // Each further window would wait for the timeout, or depend on rows without an outcome.
@@ -268,7 +270,8 @@ async fn process_window<R: Record>(
     client: Option<Client>,
     input: Arc<InputFile<R>>,
     mut entries: Vec<Entry<R>>,
-) -> (ImportReport, Vec<u8>) {
+) -> Result<(ImportReport, Vec<u8>), BulkError> {
+    settlement_log::append_entries(&input, &entries)?;
     let options = &input.options;
     let mut results = Vec::new().into_iter();
     if let Some(client) = client.filter(|_| !input.is_stopped()) {
@@ -290,5 +293,5 @@ async fn process_window<R: Record>(
         report.count_entry(entry, &result);
         encoder.encode_entry(entry, &result);
     }
-    (report, encoder.into_bytes())
+    Ok((report, encoder.into_bytes()))
 }

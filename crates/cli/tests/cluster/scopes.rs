@@ -426,6 +426,11 @@ fn lookups_and_cancels_do_not_confuse_own_and_ledger_wide_ids() {
     shop.send_request("POST /v1/payments", Some(&ledger_id), create_transfer(2, 4))
         .assert_problem(403, "forbidden");
     cluster.run_text(&format!("--profile shop.toml payment cancel {ledger_id}"), 1);
+    // senders-2
+    admin
+        .send_request(&format!("POST /v1/payments/{ledger_id}/cancel"), None, json!({}))
+        .assert_problem(403, "forbidden");
+    cluster.run_text(&format!("payment cancel {ledger_id}"), 1);
 
     let mut own_hold = create_hold(2, None);
     own_hold["amount"] = 7.into();

@@ -78,6 +78,42 @@ fn row_with_an_edited_kind_parent_or_asset_is_not_applied_again() {
     import_rows(&cluster, "order-2,refund,,,40,XTS,order-2", "", 0);
 }
 
+/// senders-1.
+#[test]
+fn edited_row_is_not_applied_again_after_results_without_its_block() {
+    let cluster = start_with_parents();
+    let header = "line,id,status,block,replayed,reason,account,message\n";
+    // The results of an interrupted run, and of one that timed out.
+    for (id, results) in [("a", ""), ("b", "2,b,unknown,,,,,\n")] {
+        import_rows(&cluster, &format!("{id},refund,,,40,XTS,order-1"), "", 0);
+        cluster.write_file("p.csv.results.csv", format!("{header}{results}"));
+        for fields in ["refund,,,40,XTS,order-2", "transfer,2,1,40,XTS,"] {
+            let text = import_rows(&cluster, &format!("{id},{fields}"), "", 1);
+            assert!(text.contains("an earlier run has applied the id"), "{text}");
+        }
+    }
+    let (row, edited_row) = ("c,refund,,,40,XTS,order-1", "c,refund,,,40,XTS,order-2");
+    import_rows(&cluster, row, "", 0);
+    let log = cluster.read_file("p.csv.results.csv.settlements");
+    import_rows(&cluster, row, "", 0);
+    assert_eq!(cluster.read_file("p.csv.results.csv.settlements"), log);
+    import_rows(&cluster, &format!("{row}\n{edited_row}"), "", 1);
+    import_rows(&cluster, edited_row, "", 1);
+    assert_eq!(cluster.export_balances()[&2], 2000 - 3 * 40);
+}
+
+/// senders-2.
+#[test]
+fn ledger_wide_id_is_invalid_as_the_id_of_a_namespaces_row() {
+    let cluster = start_with_parents();
+    cluster.run_json("certificate issue --name shop --role pay --namespace shop");
+    let row = "ledger:0190163d-8694-739b-aea5-966c26f8ad91,transfer,2,1,40,XTS,";
+    let text = import_rows(&cluster, row, "--profile shop.toml", 1);
+    assert!(text.contains("ledger-wide ID"), "{text}");
+    assert_eq!(cluster.export_balances()[&2], 2000);
+    import_rows(&cluster, row, "", 0);
+}
+
 #[test]
 fn results_of_another_ledger_stop_no_import() {
     let (rehearsal, cluster) = (start_with_parents(), start_with_parents());
