@@ -2,10 +2,14 @@
 //!
 //! Any caller can choose the ID and the `reference` of a settlement for a transfer of its own. So a
 //! record counts only if an earlier release accepted it, and it debits the payees of its parent.
+//! The exception is a settlement, but no parent, that was imported into 0.5.0: see [`is_unscoped_import`].
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures_util::future::try_join;
+use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
     AccountId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState, PaymentId,
     PaymentSettlements, Settlement, SettlementAction, StoredOperation,
@@ -25,6 +29,9 @@ const MAX_LISTED_RECORD_COUNT: usize = 1024;
 pub(super) trait History {
     /// See [`StoredOperation::is_legacy`].
     fn get_end_block(&self) -> BlockNumber;
+
+    /// The result has the actor and the rules of every record that was found before the call.
+    async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError>;
 
     async fn find_operations(
         &self,
@@ -225,6 +232,35 @@ async fn find_legacy_records(
     Ok(records.map(|it| it.filter(|stored| stored.is_legacy(history.get_end_block()))).collect())
 }
 
+/// Like [`find_legacy_records`] for the IDs of settlements, but also finds those that were imported.
+async fn find_settlement_records(
+    history: &impl History,
+    ids: &[PaymentId],
+) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+    let mut records = history.find_operations(ids).await?;
+    let is_later = |stored: &StoredOperation| !stored.is_legacy(history.get_end_block());
+    if records.iter().flatten().any(is_later) {
+        let config = history.get_current_config().await?;
+        for record in &mut records {
+            record.take_if(|stored| is_later(stored) && !is_unscoped_import(stored, &config));
+        }
+    }
+    Ok(records)
+}
+
+/// Returns whether a credential of `global` without ranges may have submitted `stored` to release 0.5.0.
+///
+/// That release counted a lost settlement that was imported after a restore, and replayed its key.
+/// Such a credential can debit any payee, so it gains nothing from a forged record. A backup does
+/// not record when its rules changed, so every restored block qualifies.
+fn is_unscoped_import(stored: &StoredOperation, config: &ClusterConfig) -> bool {
+    let block = stored.outcome.get_block();
+    let is_early = config.get_rules_version(block) < RulesVersion::PROTOCOL_6
+        || config.origin.is_some_and(|origin| block <= origin.restored_block);
+    let actor = config.audit_log.actors.find_actor(stored.actor);
+    is_early && actor.is_some_and(|it| !it.scope.has_ranges() && it.scope.namespace.is_global())
+}
+
 /// Returns none unless `stored` is a committed transfer.
 fn get_committed_legs(stored: &StoredOperation) -> &[Leg] {
     match (&stored.operation.body, stored.outcome.get_refusal()) {
@@ -286,7 +322,7 @@ async fn advance_scans(
         if ids.is_empty() {
             return Ok(());
         }
-        let mut records = find_legacy_records(history, &ids).await?.into_iter();
+        let mut records = find_settlement_records(history, &ids).await?.into_iter();
         for (scan, indices) in active_scans {
             let previous_count = scan.records.len();
             let entries = indices.zip(&mut records);

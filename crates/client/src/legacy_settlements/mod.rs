@@ -9,11 +9,13 @@ mod encoding;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{
     Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request, Response,
 };
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
     BlockNumber, LegacyAnswer, LegacyQuery, PaymentId, PaymentSettlements, StoredOperation,
 };
@@ -109,6 +111,10 @@ struct ClusterHistory<'a> {
 impl History for ClusterHistory<'_> {
     fn get_end_block(&self) -> BlockNumber {
         self.end_block
+    }
+
+    async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        self.client.get_current_config().await
     }
 
     /// `find_payments` would wait for a busy client's next flush slot, once per ancestor.

@@ -4,9 +4,11 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
+use mergeledger_protocol::config::NodeRecord;
+use mergeledger_protocol::rules::{RulesActivation, RulesVersion};
 use mergeledger_types::{
-    AccountId, ActorId, AssetId, Body, Leg, LegPortion, LegacyCheck, Operation, Outcome,
-    Settlement, SettlementAction,
+    AccountId, Actor, ActorId, Actors, AssetId, Body, ClusterId, Credential, Leg, LegPortion,
+    LegacyCheck, NodeId, Operation, Outcome, Role, Scope, Settlement, SettlementAction, ShardCount,
 };
 
 use super::encoding::{HashedRequest, derive_settlement_id, hash_key};
@@ -15,14 +17,29 @@ use super::*;
 const PAYMENT: PaymentId = PaymentId(1);
 const HOLDS: u64 = 100;
 const END_BLOCK: BlockNumber = BlockNumber(10);
+/// The first block of release 0.6.0.
+const UPGRADE_BLOCK: BlockNumber = BlockNumber(50);
 
-/// The records, and the number of lookups so far.
+/// The records, the number of lookups so far, and the actors.
 #[derive(Default)]
-struct FakeHistory(BTreeMap<PaymentId, StoredOperation>, Cell<usize>);
+struct FakeHistory(BTreeMap<PaymentId, StoredOperation>, Cell<usize>, Actors);
 
 impl History for FakeHistory {
     fn get_end_block(&self) -> BlockNumber {
         END_BLOCK
+    }
+
+    async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        let node =
+            NodeRecord { id: NodeId(1), row: 0, address: String::new(), accepts_replicas: true };
+        let interval = std::time::Duration::from_secs(1);
+        let mut config = ClusterConfig::new(ClusterId(1), vec![node], 1, ShardCount(1), interval);
+        config.rules = vec![
+            RulesActivation { version: RulesVersion::WALLET, first_block: END_BLOCK },
+            RulesActivation { version: RulesVersion::PROTOCOL_6, first_block: UPGRADE_BLOCK },
+        ];
+        config.audit_log.actors = self.2.clone();
+        Ok(Arc::new(config))
     }
 
     async fn find_operations(
@@ -232,6 +249,33 @@ fn create_refunded_history(leg: (u64, u64, u64)) -> (FakeHistory, PaymentId) {
     let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
     let id = history.commit_settlement(PAYMENT, HashedRequest::RefundRemainder, &[leg]);
     (history, id)
+}
+
+/// upgrades-3.
+#[test]
+fn settlement_that_an_unscoped_credential_imported_into_0_5_0_counts() {
+    let unscoped = Scope::from(Role::Pay);
+    let ranged = Scope { debit_accounts: "100".parse().unwrap(), ..unscoped.clone() };
+    let namespaced = Scope { namespace: "shop".to_owned().try_into().unwrap(), ..unscoped.clone() };
+    for (block, scope, is_counted) in [
+        (49, &unscoped, true),
+        (50, &unscoped, false),
+        (49, &ranged, false),
+        (49, &namespaced, false),
+    ] {
+        let (mut history, id) = create_refunded_history((HOLDS, 1, 100));
+        let credential = Credential::Token { name: "import".into() };
+        let actor =
+            Actor { credential, scope: scope.clone(), first_block: END_BLOCK, is_revoked: false };
+        history.2 = Actors(Arc::new(vec![actor]));
+        let stored = history.0.get_mut(&id).unwrap();
+        (stored.outcome, stored.actor) = (Outcome::new(BlockNumber(block), None), ActorId(1));
+        assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), if is_counted { 0 } else { 100 })]);
+        assert_eq!(
+            history.match_key(7, SettlementAction::create_refund(None)).is_some(),
+            is_counted
+        );
+    }
 }
 
 #[test]
