@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** It took its target from the objects that were left.
 
-**Fix.** The leader writes each restorable block to `backup/reported-block` before `status` shows it. The command fails below that block, below the newest head's audited block,
+**Fix.** The leader writes each restorable block to `backup/reported-blocks/` before `status` shows it. The command fails below that block, below the newest head's audited block,
 which archives of 0.5.0 have too, and below the block of the cluster that it is connected to. It also reports a gap that later tails follow, if a second listing confirms it.
 The head and the gap alone were not enough, because they miss the loss of the newest tails.
 

@@ -36,6 +36,7 @@ from harness.programs import (
     start_program,
     start_thread,
 )
+from harness.s3_server import S3Handler, S3Server
 
 SMALL_HISTORY_OPTIONS = ["--shards", 1, "--local-history-mib", 1, "--block-interval", "50ms"]
 
@@ -277,6 +278,56 @@ def test_corrupt_backup_leaves_an_earlier_one_restorable():
     back_up_stopped_node()
     os.truncate((set(archive.glob("*/history/00000/*")) - first_paths).pop(), 100)
     check_success(restore_backup(archive, "--to-block", first_block), "is corrupt")
+
+
+@pytest.mark.resources(seconds=20)
+def test_backup_needs_no_permission_to_overwrite():
+    """heads-4"""
+
+    class WriteOnceHandler(S3Handler):
+        def do_PUT(self):
+            key = self.path.removeprefix("/bucket/")
+            if "If-None-Match" in self.headers or key not in self.server.objects:
+                return self.handle_request()
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_s3_error(403, "AccessDenied")
+
+    server = S3Server()
+    server.RequestHandlerClass = WriteOnceHandler
+    cluster = start_local_cluster("--nodes", 1, "--shards", 1, "--archive", server.archive_url)
+    cluster.create_accounts(1)
+    for _ in range(2):
+        cluster.commit_operations([build_mint(1, 5)])
+        check_success(cluster.run_command("backup", "create", check=False), "AccessDenied")
+
+
+@pytest.mark.resources(seconds=40)
+def test_verification_rejects_an_outdated_copy_that_the_leader_has_audited():
+    """heads-5"""
+    archive = resolve_path("archive")
+    cluster = start_local_cluster("--nodes", 1, "--shards", 1, "--archive", archive)
+    cluster.create_accounts(1)
+    cluster.run_command("backup", "create")
+    cluster.stop_nodes()
+    shutil.copytree(archive, "copy")
+    verification = run_command("--json", "backup", "verify", "--archive", resolve_path("copy"))
+    copied_block = json.loads(verification.stdout)["block"]
+    cluster.start_nodes()
+    cluster.commit_operations([build_mint(1, 5)])
+    cluster.run_command("backup", "create")
+    cluster.run_command("backup", "verify")
+    archive.rename("lost-archive")
+    resolve_path("copy").rename(archive)
+
+    def get_restorable_block():
+        status = cluster.run_command("--json", "status", check=False)
+        return json.loads(status.stdout)["restorable_block"] or 0
+
+    wait_until(lambda: get_restorable_block() <= copied_block, 120, "the audit of the copy")
+    result = cluster.run_command("backup", "verify", check=False)
+    check_promise(
+        result.returncode == 1 and "outdated copy" in result.stdout, format_result(result)
+    )
 
 
 def test_verification_rejects_the_backup_of_another_ledger():

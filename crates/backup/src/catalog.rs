@@ -16,10 +16,15 @@ pub struct Backup {
     pub newest_point: RestorePoint,
 }
 
+/// Includes the lineages that have no restore point.
+pub(crate) fn list_lineages(archive: &Archive) -> anyhow::Result<Vec<Lineage>> {
+    Ok(archive.list_directories("")?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
 /// Returns the backups that have a restore point, by ascending block.
 pub fn list_backups(archive: &Archive) -> anyhow::Result<Vec<Backup>> {
     let mut backups = Vec::new();
-    for id in archive.list_directories("")?.iter().filter_map(|name| name.parse().ok()) {
+    for id in list_lineages(archive)? {
         let objects = BackupObjects { archive, id };
         let points = objects.list_points()?;
         if let Some(&name) = points.last() {

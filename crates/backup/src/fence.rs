@@ -11,6 +11,7 @@ use mergeledger_protocol::{backup::RestoreRequest, extensible};
 use mergeledger_storage::Heads;
 use mergeledger_types::{BlockNumber, ClusterId, Lineage};
 
+use crate::catalog::list_lineages;
 use crate::plan::{Plan, RestoreTarget};
 
 /// A running cluster writes a head per second.
@@ -177,10 +178,6 @@ pub fn verify_seals(request: &RestoreRequest, cluster_id: ClusterId) -> anyhow::
         );
     }
     Ok(())
-}
-
-fn list_lineages(archive: &Archive) -> anyhow::Result<Vec<Lineage>> {
-    Ok(archive.list_directories("")?.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
 fn observe_lineage(archive: &Archive, lineage: Lineage) -> anyhow::Result<Observation> {

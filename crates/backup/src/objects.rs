@@ -225,16 +225,24 @@ impl BackupObjects<'_> {
     }
 
     pub fn write_audit_state(self, state: &impl Serialize) -> anyhow::Result<()> {
-        self.overwrite_value(&self.format_audit_name(), state)
+        let name = self.format_audit_name();
+        let bytes = append_object_trailer(&name, extensible::encode(state));
+        Ok(self.archive.overwrite_object(&name, bytes.into())?)
     }
 
-    /// Returns the highest block that a leader may have reported as restorable, or 0 without that record.
-    pub fn read_reported_block(self) -> anyhow::Result<BlockNumber> {
-        self.read_value_or_default(&self.format_reported_block_name())
+    /// Returns the last blocks that a leader may have reported as restorable, in ascending order.
+    pub fn list_reported_blocks(self) -> anyhow::Result<Vec<BlockNumber>> {
+        let entries = self.list_entries("backup/reported-blocks", parse_block)?;
+        Ok(entries.into_iter().map(|entry| entry.0).collect())
     }
 
+    /// Only the name holds `block`, because a bucket may forbid overwrites.
     pub fn write_reported_block(self, block: BlockNumber) -> anyhow::Result<()> {
-        self.overwrite_value(&self.format_reported_block_name(), &block)
+        self.write_object(&self.format_reported_block_name(block), Vec::new())
+    }
+
+    pub fn delete_reported_block(self, block: BlockNumber) -> anyhow::Result<()> {
+        Ok(self.archive.delete_object(&self.format_reported_block_name(block))?)
     }
 
     pub fn write_point(self, point: &RestorePoint) -> anyhow::Result<()> {
@@ -310,8 +318,8 @@ impl BackupObjects<'_> {
         format!("{}/backup/audit", self.id)
     }
 
-    fn format_reported_block_name(self) -> String {
-        format!("{}/backup/reported-block", self.id)
+    fn format_reported_block_name(self, block: BlockNumber) -> String {
+        format!("{}/backup/reported-blocks/{block:012}", self.id)
     }
 
     /// Omits the objects for whose path below `directory` `parse_name` returns `None`.
@@ -337,11 +345,6 @@ impl BackupObjects<'_> {
             let is_missing = matches!(error.downcast_ref(), Some(ArchiveError::NotFound(_)));
             (is_missing || error.is::<CorruptObject>()).then(T::default).ok_or(error)
         })
-    }
-
-    fn overwrite_value(self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
-        let bytes = append_object_trailer(name, extensible::encode(value));
-        Ok(self.archive.overwrite_object(name, bytes.into())?)
     }
 
     fn read_object(self, name: &str) -> anyhow::Result<Vec<u8>> {

@@ -22,6 +22,11 @@ use crate::tails::{TailAudit, TailDeletion};
 const RECENT_POINT_COUNT: usize = 8;
 const SECONDS_PER_HOUR: u64 = 3600;
 
+/// A listing is not atomic, so it could miss both a new record and its only predecessor.
+const RETAINED_RECORD_COUNT: usize = 8;
+/// Bounds the duration of a step after deletions have failed for some time.
+const MAX_DELETED_RECORD_COUNT: usize = 2;
+
 /// A node looks for lost checkpoints and declared losses this often, and for each requested backup.
 const LISTING_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -44,8 +49,8 @@ pub struct Uploader {
     audits: Option<AuditSchedule>,
     tail_audit: TailAudit,
     tail_deletion: TailDeletion,
-    /// The last value of [`BackupObjects::write_reported_block`] since this node became the leader.
-    recorded_block: Option<BlockNumber>,
+    /// [`BackupObjects::list_reported_blocks`], or empty before this leader's first report.
+    recorded_blocks: VecDeque<BlockNumber>,
     repair_requests: Vec<(ShardId, BlockNumber)>,
     /// The time of the last listing, and the requested block at that time.
     last_listing: Option<(Instant, BlockNumber)>,
@@ -71,7 +76,7 @@ impl Uploader {
             audits: None,
             tail_audit: TailAudit::default(),
             tail_deletion: TailDeletion::default(),
-            recorded_block: None,
+            recorded_blocks: VecDeque::new(),
             repair_requests: Vec::new(),
             last_listing: None,
             last_lost_block: BlockNumber(0),
@@ -137,7 +142,7 @@ impl Uploader {
 
     fn poll_audits(&mut self, source: &BackupSource) {
         if !source.is_leader {
-            (self.last_point, self.audits, self.recorded_block) = Default::default();
+            (self.last_point, self.audits, self.recorded_blocks) = Default::default();
             (self.tail_audit, self.tail_deletion) = Default::default();
         }
         if let Some(point) = &self.last_point {
@@ -156,13 +161,22 @@ impl Uploader {
     fn publish_restorable_block(&mut self, source: &BackupSource) -> anyhow::Result<()> {
         let PointName { block, time_seconds } =
             self.audits.as_ref().map(AuditSchedule::get_restorable_point).unwrap_or_default();
-        if block > self.recorded_block.unwrap_or_default() {
-            let objects = BackupObjects { archive: &self.archive, id: source.lineage };
+        let objects = BackupObjects { archive: &self.archive, id: source.lineage };
+        if block.0 > 0 && self.recorded_blocks.is_empty() {
             Self::check_marker(objects, source)?;
-            let old_block =
-                self.recorded_block.map_or_else(|| objects.read_reported_block(), Ok)?;
-            objects.write_reported_block(block.max(old_block))?;
-            self.recorded_block = Some(block.max(old_block));
+            self.recorded_blocks = objects.list_reported_blocks()?.into();
+        }
+        if block > self.recorded_blocks.back().copied().unwrap_or_default() {
+            Self::check_marker(objects, source)?;
+            objects.write_reported_block(block)?;
+            self.recorded_blocks.push_back(block);
+            let expired_count = self.recorded_blocks.len().saturating_sub(RETAINED_RECORD_COUNT);
+            for block in self.recorded_blocks.drain(..expired_count.min(MAX_DELETED_RECORD_COUNT)) {
+                if let Err(error) = objects.delete_reported_block(block) {
+                    // A bucket may forbid deletion.
+                    tracing::debug!(%error, "cannot delete the record of a reported block");
+                }
+            }
         }
         (self.status.restorable_block, self.status.restorable_time_seconds) = (block, time_seconds);
         Ok(())

@@ -9,7 +9,7 @@ use mergeledger_storage::{ChainCursor, Heads, HistoryObjectId};
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::Serialize;
 
-use crate::catalog::{list_backups, select_lineage};
+use crate::catalog::list_lineages;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, CorruptObject};
 use crate::parallel::map_in_parallel;
@@ -40,11 +40,12 @@ pub struct Verification {
 
 impl Verification {
     /// Adds an error if the default target precedes `reported_block`, and no other error explains that.
-    pub fn require_reported_block(&mut self, reported_block: BlockNumber) {
+    pub fn require_reported_block(&mut self, lineage: Lineage, reported_block: BlockNumber) {
         if self.block < reported_block && self.errors.is_empty() && self.tail_errors.is_empty() {
             self.tail_errors.push(format!(
-                "block {reported_block} was reported as restorable, but the archive lacks a tail or \
-                 a restore point after block {}; it may be an incomplete or outdated copy",
+                "block {reported_block} was reported as restorable for lineage {lineage}, but the \
+                 archive lacks a tail or a restore point after block {}; it may be an incomplete \
+                 or outdated copy",
                 self.block
             ));
         }
@@ -56,8 +57,8 @@ pub fn verify_backup(
     target: &RestoreTarget,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> anyhow::Result<Verification> {
-    // A running ledger raises this block, so it is read before the objects.
-    let reported_block = find_reported_block(target)?;
+    // A running ledger raises its block, so that is read before the objects.
+    let reported_blocks = find_reported_blocks(target)?;
     let sources = RestoreSource::list_candidates(target)?;
     let mut verification = sources[0].verify_objects(&report_progress)?;
     for source in &sources[1..] {
@@ -76,22 +77,29 @@ pub fn verify_backup(
     if verification.block == verification.target_block {
         verification.errors.clear();
     }
-    verification.require_reported_block(reported_block);
+    for (lineage, reported_block) in reported_blocks {
+        verification.require_reported_block(lineage, reported_block);
+    }
     Ok(verification)
 }
 
-/// Returns the highest block that the archive has on record as restorable, or 0 if `target` has a block.
-fn find_reported_block(target: &RestoreTarget) -> anyhow::Result<BlockNumber> {
+/// Returns the highest block on record as restorable for each lineage that `target` may mean, or none
+/// if it has a block. A lineage without restore points counts too: it may have replaced the verified one.
+fn find_reported_blocks(target: &RestoreTarget) -> anyhow::Result<Vec<(Lineage, BlockNumber)>> {
     let archive = &Archive::open(&target.url)?;
-    let points = Vec::from_iter(list_backups(archive)?.into_iter().map(|it| it.newest_point));
-    let (Ok(lineage), None) = (select_lineage(&points, target.lineage), target.block) else {
-        return Ok(BlockNumber(0));
+    let lineages = match (target.block, target.lineage) {
+        (Some(_), _) => Vec::new(),
+        (None, Some(lineage)) => vec![lineage],
+        (None, None) => list_lineages(archive)?,
     };
-    // Release 0.5.0 has recorded only this block. A sealed ledger's last block does not exceed it.
-    let head = Heads { archive, lineage }.find_newest_intact_head()?;
-    let audited_block = head.and_then(|head| head.ledger).map(|it| it.archive.audited_block);
-    let reported_block = BackupObjects { archive, id: lineage }.read_reported_block()?;
-    Ok(reported_block.max(audited_block.unwrap_or_default()))
+    let find_block = |lineage| {
+        // Release 0.5.0 has recorded only this block. A sealed ledger's last block does not exceed it.
+        let head = Heads { archive, lineage }.find_newest_intact_head()?;
+        let audited_block = head.and_then(|head| head.ledger).map(|it| it.archive.audited_block);
+        let reported_block = BackupObjects { archive, id: lineage }.list_reported_blocks()?.pop();
+        Ok((lineage, reported_block.max(audited_block).unwrap_or_default()))
+    };
+    lineages.into_iter().map(find_block).collect()
 }
 
 impl RestoreSource {

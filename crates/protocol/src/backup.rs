@@ -123,6 +123,9 @@ pub struct BackupStatus {
     /// The audit's requests are pending, and none has made progress for a second.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_stalled: bool,
+    /// See [`crate::archive::ArchiveState::head_number`]. `None` before the first head.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub head_number: Option<u64>,
 }
 
 /// The leader's check that the archive has every object that a restore needs.

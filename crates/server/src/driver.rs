@@ -143,7 +143,12 @@ impl Driver {
             Input::BackupSourceRequest(reply) => {
                 reply.send(self.node.get_backup_source()).ok();
             }
-            Input::BackupStatus(status) => self.node.set_backup_status(*status),
+            Input::BackupStatus(mut status) => {
+                // The uploader does not run before a restarted cluster has written a head.
+                status.head_number =
+                    Some(self.node.get_archive_state().head_number).filter(|&it| it > 0);
+                self.node.set_backup_status(*status);
+            }
             Input::TailWritten(last_blocks) => self.node.record_tail(&last_blocks),
             Input::CheckpointVotes(votes) => self.node.propose_checkpoints(votes),
             Input::ArchiveRepairRequest(shard, block) => {

@@ -417,6 +417,46 @@ fn verification_fails_without_the_last_tail_once_a_leader_has_reported_its_block
     assert!(errors.concat().contains("block 10 was reported as restorable"), "{errors:?}");
 }
 
+/// heads-4
+#[test]
+fn successive_leaders_retain_the_records_of_the_last_reported_blocks() {
+    let mut ledger = TestLedger::new();
+    ledger.record_positions();
+    ledger.source.is_leader = true;
+    for blocks in [2..12, 12..16] {
+        let mut uploader = crate::Uploader::new(ledger.archive.clone());
+        for block in blocks {
+            ledger.run_blocks(1, &[]);
+            ledger.write_point();
+            ledger.record_positions();
+            ledger.source.archive = Arc::new(ArchiveState {
+                requested_block: BlockNumber(block),
+                ..(*ledger.source.archive).clone()
+            });
+            while uploader.get_status().restorable_block.0 < block {
+                uploader.run_step(&ledger.source);
+                assert_eq!(uploader.get_status().error, None);
+            }
+        }
+    }
+    let blocks = ledger.get_objects().list_reported_blocks().unwrap();
+    assert_eq!(blocks, Vec::from_iter((8..16).map(BlockNumber)));
+}
+
+/// heads-5
+#[test]
+fn verification_without_a_lineage_fails_if_a_successor_has_lost_its_points() {
+    let (ledger, successor) = (TestLedger::new(), Lineage(8));
+    create_archive_marker(&ledger.archive, successor).unwrap();
+    assert_eq!(ledger.verify_backup().tail_errors, [""; 0]);
+    let objects = BackupObjects { archive: &ledger.archive, id: successor };
+    objects.write_reported_block(BlockNumber(1_000_020)).unwrap();
+    let errors = ledger.verify_backup().tail_errors;
+    assert!(errors.concat().contains(&format!("for lineage {successor}")), "{errors:?}");
+    let target = crate::RestoreTarget::new(ledger.archive.get_url().clone(), Some(LINEAGE), None);
+    assert_eq!(crate::verify_backup(&target, |_, _| ()).unwrap().tail_errors, [""; 0]);
+}
+
 /// clocks-10
 #[test]
 fn follower_writes_an_overdue_point_that_joins_history_and_tails() {

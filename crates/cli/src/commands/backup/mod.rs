@@ -17,7 +17,6 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use self::create::{create_offline_backup, create_online_backup};
-use crate::archive_health::find_restorable_block;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
@@ -103,9 +102,9 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             // The archive may hold other ledgers too.
             let cluster_lineage = statuses.iter().find_map(|status| status.sequencer.lineage);
             let target = RestoreTarget::new(url, lineage.or(cluster_lineage), to_block);
-            let reported_block = find_restorable_block(statuses.iter())
-                .filter(|_| to_block.is_none() && target.lineage == cluster_lineage);
-            return block_in_place(|| verify::run_command(options, &target, reported_block));
+            let is_current = to_block.is_none() && target.lineage == cluster_lineage;
+            let statuses = if is_current { &statuses[..] } else { &[] };
+            return block_in_place(|| verify::run_command(options, &target, statuses));
         }
         Arguments::Seal => seal::seal_ledger(options).await?,
         Arguments::Recreate { declare_lost } => {

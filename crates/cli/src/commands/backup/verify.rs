@@ -1,18 +1,21 @@
 //! `mergeledger backup verify`.
 
+use mergeledger_archive::Archive;
 use mergeledger_backup::{RestoreTarget, Verification, verify_backup};
-use mergeledger_types::BlockNumber;
+use mergeledger_client::NodeStatus;
+use mergeledger_storage::Heads;
 use serde_json::json;
 
+use crate::archive_health::find_restorable_block;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{create_progress_bar, print_result};
 
-/// `reported_block` is the one that the running cluster has called restorable.
+/// `statuses` is empty unless `target` is the newest block of the cluster that has reported them.
 pub fn run_command(
     options: &GlobalOptions,
     target: &RestoreTarget,
-    reported_block: Option<BlockNumber>,
+    statuses: &[NodeStatus],
 ) -> CommandResult {
     let bar = create_progress_bar("verifying", Some(1));
     let result = verify_backup(target, |count, total_count| {
@@ -21,7 +24,15 @@ pub fn run_command(
     });
     bar.finish_and_clear();
     let mut verification = result?;
-    verification.require_reported_block(reported_block.unwrap_or_default());
+    let lineage = verification.lineage;
+    // The leader's audit lowers its block to that of an outdated copy, but the head number never falls.
+    if let Some(number) = statuses.iter().filter_map(|it| it.backup.as_ref()?.head_number).max() {
+        let result =
+            Heads { archive: &Archive::open(&target.url)?, lineage }.check_progress(number);
+        verification.tail_errors.extend(result.err().map(|error| error.to_string()));
+    }
+    let reported_block = find_restorable_block(statuses.iter()).unwrap_or_default();
+    verification.require_reported_block(lineage, reported_block);
     let verification @ Verification {
         lineage,
         target_block,
