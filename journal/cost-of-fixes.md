@@ -14,3 +14,32 @@ with three nodes, and runs `bench --workload W --accounts 1M --rate 1M --duratio
 
 Both builds sustained the rate in every run. The p99 of `peak` is 3 to 11 ms higher, and the median CPU time 5% higher. The last run of `ef82912` waited 29 s for its virtual CPUs, against at most 4 s in the others.
 This is far below capacity, so it says nothing about the highest rate, nor about HTTP, random IDs or an archive. An earlier comparison, with `030b3f4`, gave 2 to 5 ms and also 5%.
+
+## 0.6.0 against 0.5.0
+
+`14d9c165` and `ce62feff` ran alternately, three times each, on an otherwise idle 32-core VM. The later commit also has the cheaper executor, so this is the net of speed-ups and fixes.
+
+```sh
+scripts/benchmark-local.sh -- --workload national --accounts 16M --rate 500k --duration 15s
+```
+
+| | 0.5.0 | `ce62feff` |
+| --- | --- | --- |
+| Nodes' CPU-s per million writes | 17.99, 14.01, 14.15 | 14.87, 15.82, 15.64 |
+| p99, ms | 455, 268, 268 | 338, 430, 324 |
+| Sustained | 2 of 3 | 3 of 3 |
+| History, MB | 5,213, 5,244, 5,232 | 5,313, 5,389, 5,381 |
+| Time that the VM's cores waited for the host, s per whole run | 167, 0.3, 81 | 49, 107, 34 |
+
+The median CPU time is 10% higher, and the median p99 70 ms. Both lie within the range of 0.5.0, whose first run had the busiest host. They were not attributed to single fixes.
+The second index entry of a settlement is the likeliest cause ([rules-1](bug-rules-1-large-family-halts-ledger.md)).
+
+Each run also restarted all of 12 local nodes under `national`, at 250,000 writes/s on 8M accounts. All six were verified, had no unknown outcome, and passed `audit --from-block 1`.
+Commits paused for 4.5, 3.2 and 4.6 s with 0.5.0, and for 5.6, 5.1 and 5.0 s with `ce62feff`.
+
+| Fix | Cost in availability |
+| --- | --- |
+| seals-12 | A pause of 5 s during an archive outage halts payments until the archive returns, or is declared gone. |
+| lead-4 | A corrupt newest head that may be a seal halts payments until an operator acts. |
+| recovery-1 | A bad sector in a shard's list of files or in a catalog delays its repair by 10 s. |
+| rules-3 | New rules always need a full stop. |

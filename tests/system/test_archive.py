@@ -10,7 +10,7 @@ from harness.checks import check_promise, format_result, poll_until, wait_until
 from harness.deployment import Deployment
 from harness.local_cluster import LocalCluster, start_local_cluster
 from harness.operations import build_accounts
-from harness.programs import run_command
+from harness.programs import allocate_port, run_command
 from harness.s3_server import S3Server
 
 
@@ -167,3 +167,22 @@ def test_parallel_scrub_of_many_shards_completes_after_each_restart():
             )
 
         check_promise(poll_until(has_new_pass, 60), "no pass has ended after the restart")
+
+
+@pytest.mark.known_bug("heads-7")
+@pytest.mark.resources(seconds=60)
+def test_restart_commits_beside_a_slow_archive_whichever_node_lacks_it():
+    server = S3Server()
+    cluster = Deployment([{}] * 3, archive=server.archive_url, shard_count=3)
+    cluster.bootstrap_ledger()
+    cluster.run_command("backup", "create")
+    server.delay_seconds = 0.75
+    for node in cluster.ports:
+        cluster.stop_nodes(*cluster.ports)
+        path = cluster.get_node_file(node)
+        text = path.read_text()
+        path.write_text(text.replace(server.endpoint, f"http://127.0.0.1:{allocate_port()}"))
+        cluster.start_nodes(*cluster.ports)
+        has_committed = cluster.poll_for_commit(list(cluster.ports), 40)
+        check_promise(has_committed, f"no commit for 40 s while node {node} lacks the archive")
+        path.write_text(text)

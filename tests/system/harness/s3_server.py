@@ -9,6 +9,7 @@ import os
 import re
 import ssl
 import threading
+import time
 from collections.abc import Mapping
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
@@ -23,6 +24,7 @@ class S3Server(ThreadingHTTPServer):
             self.socket = tls_context.wrap_socket(self.socket, server_side=True)
         self.objects: dict[str, bytes] = {}
         self.request_lines: list[str] = []
+        self.delay_seconds = 0.0
         self.page_size = 1000
         # A server that ignores `list-type=2` sends `NextMarker` instead.
         self.token_element = "NextContinuationToken"
@@ -64,6 +66,7 @@ class S3Handler(BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def handle_request(self) -> None:
+        time.sleep(self.server.delay_seconds)
         url, objects = urlsplit(self.path), self.server.objects
         key = unquote(url.path).removeprefix("/bucket").lstrip("/")
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
