@@ -152,6 +152,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
 [earlier-1](bug-earlier-1-status-omits-changed-clickhouse-table.md),
 [frames-4](bug-frames-4-feed-pages-block-a-gateway-thread.md),
+[heads-7](bug-heads-7-no-handover-with-slow-archive.md),
 [libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
 [libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
 [libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
@@ -238,8 +239,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [scopes-11](bug-scopes-11-tenant-blocks-old-refunds.md),
 [seals-3](bug-seals-3-restored-ledger-unrestorable-without-checkpoint.md),
 [seeds-1](bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md),
+[senders-1](bug-senders-1-edited-row-after-interrupted-import.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
+[upgrades-3](bug-upgrades-3-imported-old-refund-is-paid-again.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
 
 ### Gone with a withdrawn feature
@@ -366,6 +369,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [frames-2](bug-frames-2-url-account-reads-bypass-the-memory-budget.md),
 [frames-3](bug-frames-3-early-rejection-is-lost-over-http2.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
+[heads-3](bug-heads-3-read-error-deletes-only-id-index.md),
+[heads-4](bug-heads-4-backup-needs-overwrite-permission.md),
+[heads-5](bug-heads-5-verify-passes-below-reported-block.md),
 [history-1, status overstates restorable](bug-history-1-status-overstates-restorable-block.md),
 [history-2](bug-history-2-lookup-mixes-two-holds.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
@@ -462,6 +468,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [orders-4](bug-orders-4-replay-reverses-update-of-caller.md),
 [orders-6](bug-orders-6-skipped-update-reverses-restored-one.md),
 [overload-1](bug-overload-1-elections-raise-admission-limit.md),
+[parents-2](bug-parents-2-command-on-fast-node-extends-expiry.md),
 [portals-1](bug-portals-1-truncated-body-is-called-invalid.md),
 [portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),
 [portals-3](bug-portals-3-backoff-delays-indexer-failover.md),
@@ -537,6 +544,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [seals-10](bug-seals-10-leader-without-archive-ignores-seal.md),
 [seals-11](bug-seals-11-offline-backup-prefers-a-forked-copy.md),
 [seals-12](bug-seals-12-resumed-cluster-commits-after-its-seal.md),
+[senders-2](bug-senders-2-import-accepts-ledger-wide-id.md),
+[senders-3](bug-senders-3-cancel-without-a-body-gets-408.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
