@@ -5,15 +5,9 @@
 //! the node opens only the marked shard, and removes the mark once that has matched a committed digest.
 //! Each check that can mark a directory runs again meanwhile, and its mark is final.
 
-use std::sync::Arc;
-
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_storage::{Disk, StorageError, read_atomic_file, write_atomic_file};
-use mergeledger_types::{BlockNumber, ShardId};
-
-use crate::NodeError;
-use crate::context::Context;
-use crate::identity::Identity;
-use crate::replica_set::ReplicaSet;
+use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
 pub(crate) const ACTORLESS_FORMAT_VERSION: u32 = 3;
 /// Exists until every replica has replaced its checkpoint, and has repaired its history.
@@ -43,10 +37,9 @@ impl ActorMigration {
     }
 
     /// Returns whether the node may read, change or delete the files of `shard`.
-    pub fn can_use_shard(self, shard: ShardId, context: &Context) -> bool {
+    pub fn can_use_shard(self, shard: ShardId, node: NodeId, config: &ClusterConfig) -> bool {
         self.suspended_mark.is_none_or(|(marked_shard, _)| {
-            shard == marked_shard
-                && context.feed.config.get_placement(shard).has_holder(context.node)
+            shard == marked_shard && config.get_placement(shard).has_holder(node)
         })
     }
 
@@ -55,34 +48,9 @@ impl ActorMigration {
         self.suspended_mark.is_none_or(|(_, block)| has_digest && watermark >= block)
     }
 
-    pub fn handle_tick(
-        replicas: &ReplicaSet,
-        disk: &Arc<dyn Disk>,
-        context: &mut Context,
-    ) -> Result<(), NodeError> {
-        let migration = context.actor_migration;
-        if !migration.is_pending || !context.feed.is_registered() {
-            return Ok(());
-        }
-        if let Some((shard, block)) = migration.suspended_mark {
-            if !migration.can_use_shard(shard, context) {
-                return Err(NodeError::Diverged { shard, block });
-            }
-            if replicas.iter().any(|it| it.get_shard_id() == shard && it.has_matched()) {
-                let (cluster_id, node) = (context.feed.config.cluster_id, context.node);
-                match (Identity { cluster_id, node, divergence: None }).write_file(&**disk) {
-                    // The next process matches the shard again.
-                    Ok(()) | Err(StorageError::NoSpace) => {}
-                    Err(error) => return Err(error.into()),
-                }
-                tracing::warn!(%shard, %block, "the shard matches the committed digest; removing the divergence mark of release 0.5.0");
-                context.actor_migration.suspended_mark = None;
-            }
-        } else if replicas.iter().all(|replica| replica.has_migrated_actors()) {
-            disk.remove_file(FILE_NAME).map_err(StorageError::from)?;
-            tracing::info!("the checkpoints and the history of disk format 3 have their actors");
-            context.actor_migration.is_pending = false;
-        }
+    pub fn finish_migration(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
+        disk.remove_file(FILE_NAME)?;
+        self.is_pending = false;
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! blocks after [`Node::open`], so the server and the simulator drive the same code.
 
 mod actor_migration;
+mod actor_migration_driver;
 mod archive;
 mod authorization;
 mod backup;

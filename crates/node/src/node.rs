@@ -15,7 +15,7 @@ use mergeledger_sequencer::{FeedUpdate, Sequencer, SequencerOptions, SequencerOu
 use mergeledger_storage::{Disk, ObjectStore};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, ShardId};
 
-use crate::actor_migration::ActorMigration;
+use crate::actor_migration_driver::advance_actor_migration;
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer, confirm_checkpoints};
 use crate::context::{Context, ExecutionFault};
@@ -654,7 +654,7 @@ impl Node {
             context.log.get_written_bytes(),
         );
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
-        if let Err(error) = ActorMigration::handle_tick(&self.replicas, &self.disk, context) {
+        if let Err(error) = advance_actor_migration(&self.replicas, &*self.disk, context) {
             context.stop_node(error);
         }
         let table_bytes = self.replicas.iter().map(|it| it.get_account_table_bytes()).sum();

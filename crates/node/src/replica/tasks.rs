@@ -140,7 +140,9 @@ impl Replica {
     ) -> Option<ReplicaTask> {
         let id = self.id;
         let work: Work = match &mut self.phase {
-            _ if !context.actor_migration.can_use_shard(id, context) => return None,
+            _ if !context.actor_migration.can_use_shard(id, context.node, &context.feed.config) => {
+                return None;
+            }
             Phase::Open(open) => {
                 open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context)?
             }
