@@ -24,6 +24,11 @@ pub enum NodeError {
     )]
     ForeignDataDirectory { cluster_id: ClusterId, node: NodeId },
     #[error(
+        "cannot read the file `identity`: {reason}; no file was changed, so restart this node, and \
+         replace its disk if the error persists"
+    )]
+    UnreadableIdentity { reason: String },
+    #[error(
         "shard {shard} disagrees with the majority of its replicas at block {block}; keep the data \
          directory for analysis, and start this node with an empty one"
     )]

@@ -48,11 +48,15 @@ impl Identity {
     }
 
     /// Returns the file's format version, and its content unless it is missing or corrupt.
-    pub fn read_file(disk: &dyn Disk) -> Result<(u32, Option<Self>), StorageError> {
+    pub fn read_file(disk: &dyn Disk) -> Result<(u32, Option<Self>), NodeError> {
         let bytes = match read_atomic_file(disk, FILE_NAME) {
             Ok(bytes) => bytes.unwrap_or_default(),
+            // The error may be transient, and the file may have a mark, or another owner or format.
+            Err(StorageError::Corrupt { is_read_error: true, reason, .. }) => {
+                return Err(NodeError::UnreadableIdentity { reason });
+            }
             Err(StorageError::Corrupt { .. }) => Vec::new(),
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
         };
         let mut input = bytes.as_slice();
         let version = decode_prefix(&mut input).unwrap_or_default();
@@ -62,5 +66,31 @@ impl Identity {
 
     pub fn write_file(&self, disk: &dyn Disk) -> Result<(), StorageError> {
         write_atomic_file(disk, FILE_NAME, &encode(&(FORMAT_VERSION, self)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_storage::MemoryDisk;
+
+    use super::*;
+
+    /// heads-2
+    #[test]
+    fn read_error_changes_no_file_and_keeps_the_migration_and_the_mark() {
+        let identity = Identity { cluster_id: ClusterId(7), node: NodeId(1), divergence: None };
+        for divergence in [None, Some((ShardId(2), BlockNumber(9)))] {
+            let disk = MemoryDisk::new(0);
+            let bytes = encode(&(ACTORLESS_FORMAT_VERSION, Identity { divergence, ..identity }));
+            write_atomic_file(&disk, FILE_NAME, &bytes).unwrap();
+            disk.set_unreadable_offset(FILE_NAME, Some(0));
+            let result = identity.claim_disk(&disk);
+            assert!(matches!(result, Err(NodeError::UnreadableIdentity { .. })));
+            disk.set_unreadable_offset(FILE_NAME, None);
+            assert_eq!(disk.list_files("").unwrap(), [FILE_NAME]);
+            assert_eq!(read_atomic_file(&disk, FILE_NAME).unwrap(), Some(bytes));
+            let migration = identity.claim_disk(&disk).unwrap();
+            assert_eq!((migration.is_pending, migration.suspended_mark), (true, divergence));
+        }
     }
 }

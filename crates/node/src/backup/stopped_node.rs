@@ -21,7 +21,7 @@ use crate::{NodeError, NodeLimits};
 
 pub struct StoppedNode {
     pub ledger: StoredLedger,
-    /// `None` if the identity file is corrupt.
+    /// `None` if the identity file is corrupt or unreadable.
     pub id: Option<NodeId>,
     store: Store,
     log_reader: LogReader,
@@ -35,7 +35,11 @@ impl StoppedNode {
     /// `archive` supplies the blocks that the node has deleted locally.
     pub fn open(disk: Arc<dyn Disk>, archive: Arc<dyn ObjectStore>) -> Result<Self, NodeError> {
         let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::open(disk).map_err(StorageError::from)?);
-        let (version, identity) = Identity::read_file(&*disk)?;
+        let (version, identity) = match Identity::read_file(&*disk) {
+            // This changes no file, and a failing disk may have the last copy of a shard.
+            Err(NodeError::UnreadableIdentity { .. }) => Default::default(),
+            result => result?,
+        };
         if let Some(Identity { divergence: Some((shard, block)), .. }) = identity {
             return Err(match version {
                 ACTORLESS_FORMAT_VERSION => NodeError::UncheckedDivergence { shard, block },
