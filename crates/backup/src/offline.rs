@@ -13,7 +13,7 @@ use mergeledger_node::{
 use mergeledger_protocol::archive::{ArchivePosition, LedgerEnd};
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{ArchiveTask, FileDisk, create_lineage_directory};
-use mergeledger_types::{BlockNumber, Lineage, ShardCount, ShardId};
+use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
 use crate::loss::UnacceptedLoss;
 use crate::objects::{BackupObjects, RestorePoint};
@@ -95,7 +95,7 @@ pub fn back_up_directories(
             upload_replica(
                 objects,
                 node,
-                (*shard, shard_count),
+                (*shard, &log_end.config),
                 (block, &executed_blocks),
                 &mut position,
             )
@@ -129,7 +129,7 @@ fn execute_cuts(
     let mut replicas = Vec::from_iter(replicas.iter().map(|(shard, it)| (*shard, it.as_slice())));
     'attempts: loop {
         let opened = map_in_parallel(&replicas, THREAD_COUNT, |&(shard, replicas)| {
-            let id = (shard, config.get_shard_count());
+            let id = (shard, config);
             try_replicas(replicas, block, |node| Ok(node.open_shard(id, block, &[], seed)?))
                 .with_context(|| format!("cannot back up shard {shard}"))
         })?;
@@ -231,12 +231,12 @@ fn try_replicas<'a, T>(
 fn upload_replica(
     objects: BackupObjects,
     node: &StoppedNode,
-    (shard, shard_count): (ShardId, ShardCount),
+    (shard, config): (ShardId, &ClusterConfig),
     (block, executed_blocks): (BlockNumber, &[ExecutedBlock]),
     base: &mut ArchivePosition,
 ) -> anyhow::Result<()> {
     let seed = HashSeed(rand::random());
-    let stopped_shard = node.open_shard((shard, shard_count), block, executed_blocks, seed)?;
+    let stopped_shard = node.open_shard((shard, config), block, executed_blocks, seed)?;
     let (store, checkpoint) = node.export_shard(stopped_shard, block)?;
     if let Some(bytes) = checkpoint {
         objects.write_checkpoint(shard, block, bytes)?;

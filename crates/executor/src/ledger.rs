@@ -71,10 +71,11 @@ impl ShardLedger {
         !self.lost_actors.is_empty()
     }
 
-    /// Takes lost actors from the operations that `load_input` returns for one of the last blocks.
+    /// Takes lost actors from the operations that `load_input` returns for one of the last blocks,
+    /// with that block's [`BlockInput::skipped_indices`].
     pub fn recover_actors_from_inputs(
         &mut self,
-        load_input: impl FnMut(BlockNumber) -> Option<OperationTable>,
+        load_input: impl FnMut(BlockNumber) -> Option<(OperationTable, Vec<u32>)>,
     ) {
         self.lost_actors.recover_from_inputs(&mut self.state, load_input);
     }

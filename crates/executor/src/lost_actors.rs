@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_protocol::digest::ShardDigest;
-use mergeledger_types::{ActorId, Actors, BlockNumber, OperationTable, PaymentId};
+use mergeledger_types::{ActorId, Actors, BlockNumber, Body, OperationTable, PaymentId};
 
 use crate::state::LedgerState;
 use crate::worklist::DeferredQueue;
@@ -43,11 +43,12 @@ impl LostActors {
         }
     }
 
-    /// `load_input` returns the operations of a block up to that of `state`, if it still has them.
+    /// `load_input` returns the operations of a block up to that of `state`, if it still has them,
+    /// and the ascending indices that the block has skipped.
     pub fn recover_from_inputs(
         &mut self,
         state: &mut LedgerState,
-        mut load_input: impl FnMut(BlockNumber) -> Option<OperationTable>,
+        mut load_input: impl FnMut(BlockNumber) -> Option<(OperationTable, Vec<u32>)>,
     ) {
         if self.is_empty() {
             return;
@@ -56,17 +57,21 @@ impl LostActors {
         let mut entries = Vec::from_iter(operations.iter_entries().zip(ages.iter().copied()));
         for group in entries.chunk_by_mut(|left, right| left.1 == right.1) {
             let first_block = (state.block + 1).saturating_sub(group[0].1.into());
-            let Some(input) = load_input(first_block) else { continue };
-            let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
+            let Some((input, skipped_indices)) = load_input(first_block) else { continue };
+            // As in `deduplicate_operations`, an ID executes at its first index that is neither skipped
+            // nor a cancel.
+            let mut senders = BTreeMap::new();
             for (index, row) in input.get_rows().iter().enumerate() {
-                if self.0.contains(&row.id) {
-                    senders.entry(row.id).or_default().insert(input.get_actor(index));
+                if self.0.contains(&row.id)
+                    && skipped_indices.binary_search(&(index as u32)).is_err()
+                    && !matches!(input.get_other_body(row), Some(Body::Cancel))
+                {
+                    senders.entry(row.id).or_insert(input.get_actor(index));
                 }
             }
             for ((operation, actor), _) in group {
-                // If several actors sent the ID in that block, the search decides.
-                if let Some(senders) = senders.get(&operation.id).filter(|it| it.len() == 1) {
-                    *actor = *senders.first().expect("the set has one actor");
+                if let Some(&sender) = senders.get(&operation.id) {
+                    *actor = sender;
                     self.0.remove(&operation.id);
                 }
             }

@@ -44,8 +44,9 @@ impl Fixture {
         open_released_checkpoint(&self.row.ledgers[0], &DEFERRED_ACTORS)
     }
 
-    fn find_input(&self, block: BlockNumber) -> Option<OperationTable> {
-        self.inputs.get((block.0 + 1 - self.row.get_block().0) as usize).cloned()
+    fn find_input(&self, block: BlockNumber) -> Option<(OperationTable, Vec<u32>)> {
+        let input = self.inputs.get((block.0 + 1 - self.row.get_block().0) as usize)?;
+        Some((input.clone(), Vec::new()))
     }
 
     fn assert_recovery_is_exact(&self, ledger: &ShardLedger) {
@@ -109,16 +110,21 @@ fn committed_digest_determines_the_actors_that_the_log_lacks() {
     }
 }
 
+/// upgrades-1. Each ID is also skipped, cancelled and repeated, by three other actors.
 #[test]
-fn id_with_two_senders_in_one_block_stays_lost() {
+fn id_with_several_senders_in_one_block_gets_the_actor_of_its_admitted_index() {
     let fixture = Fixture::new();
     let mut ledger = fixture.open_released_checkpoint();
     ledger.recover_actors_from_inputs(|block| {
-        let input = fixture.find_input(block)?;
-        let repeats = input.iter_operations().map(|operation| (operation, ActorId(1)));
-        Some(OperationTable::from_entries(repeats.chain(input.iter_entries())))
+        let (input, _) = fixture.find_input(block)?;
+        let copy_operations = |actor| input.iter_operations().map(move |it| (it, ActorId(actor)));
+        let cancels = copy_operations(4)
+            .map(|(operation, actor)| (Operation { body: Body::Cancel, ..operation }, actor));
+        let entries =
+            copy_operations(1).chain(cancels).chain(input.iter_entries()).chain(copy_operations(5));
+        Some((OperationTable::from_entries(entries), Vec::from_iter(0..input.len() as u32)))
     });
-    assert!(ledger.has_lost_actors());
+    fixture.assert_recovery_is_exact(&ledger);
 }
 
 #[test]

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mergeledger_executor::HashSeed;
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::{cut::StreamRange, peer::StreamEntry};
 use mergeledger_sequencer::{StoredLedger, StoredLogEnd, read_stored_ledger};
 use mergeledger_storage::{
     Disk, LogReader, ObjectStore, ReadOnlyDisk, ShardStore, StorageError, Store,
 };
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardCount, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 
 use super::ExecutedBlock;
 use crate::actor_migration::ACTORLESS_FORMAT_VERSION;
@@ -83,7 +84,7 @@ impl StoppedNode {
     /// continue the log.
     pub fn open_shard(
         &self,
-        (id, shard_count): (ShardId, ShardCount),
+        (id, config): (ShardId, &ClusterConfig),
         block: BlockNumber,
         executed_blocks: &[ExecutedBlock],
         seed: HashSeed,
@@ -92,12 +93,12 @@ impl StoppedNode {
             let (shard, extent) = Shard::open(
                 &self.store,
                 self.log_reader.clone(),
-                (id, shard_count),
+                (id, config.get_shard_count()),
                 seed,
                 Default::default(),
             )?;
             let log = self.shard_logs.get(&id);
-            log.map_or(Ok(()), |log| shard.recover_actors_from_log(log))?;
+            log.map_or(Ok(()), |log| shard.recover_actors_from_log(log, config))?;
             for source in
                 log.iter().flat_map(|log| log.find_blocks(extent.block + 1, block, usize::MAX))
             {

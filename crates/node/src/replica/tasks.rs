@@ -176,6 +176,7 @@ impl Replica {
             max_block_count: context.limits.max_pin_block_count,
             max_duration: context.limits.max_pin_duration,
         };
+        let config = Arc::clone(&context.feed.config);
         let log = context.actor_migration.is_pending.then(|| self.log.clone());
         let search = ActorSearch {
             actors: context.feed.config.audit_log.actors.clone(),
@@ -185,7 +186,7 @@ impl Replica {
         move || {
             let (shard, checkpoint) =
                 Shard::open(&store, reader, (id, shard_count), seed, pin_limits)?;
-            log.map_or(Ok(()), |log| shard.recover_actors_from_log(&log))?;
+            log.map_or(Ok(()), |log| shard.recover_actors_from_log(&log, &config))?;
             shard.schedule_actor_search(search);
             Ok((Arc::new(shard), checkpoint))
         }

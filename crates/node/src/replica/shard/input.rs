@@ -109,7 +109,7 @@ impl CutSource {
 impl DecodedEntries {
     /// Returns the indices whose check ends before `last_stored_block`, and those that are skipped
     /// because it ends before `oldest_block`.
-    fn classify_indices(
+    pub(super) fn classify_indices(
         &self,
         oldest_block: BlockNumber,
         last_stored_block: BlockNumber,

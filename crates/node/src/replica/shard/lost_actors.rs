@@ -1,5 +1,6 @@
 //! Gives the ledger what it needs to recover the actors that a checkpoint of disk format 3 omits.
 
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_types::{Actors, BlockNumber};
 
@@ -16,12 +17,20 @@ pub(crate) struct ActorSearch {
 
 impl Shard {
     /// Must precede the first block.
-    pub fn recover_actors_from_log(&self, log: &ShardLog) -> Result<(), ShardError> {
+    pub fn recover_actors_from_log(
+        &self,
+        log: &ShardLog,
+        config: &ClusterConfig,
+    ) -> Result<(), ShardError> {
         let mut result = Ok(());
         self.lock_state().ledger.recover_actors_from_inputs(|block| {
             let source = log.find_blocks(block, block, usize::MAX).pop()?;
             match decode_entries(&self.log_reader, source.ranges, source.entries) {
-                Ok(decoded) => return Some(decoded.operations),
+                Ok(decoded) => {
+                    let oldest_block = block.saturating_sub(config.get_id_window(block));
+                    let (_, skipped_indices) = decoded.classify_indices(oldest_block, block);
+                    return Some((decoded.operations, skipped_indices));
+                }
                 Err(ShardError::LostRecord(_)) => {}
                 Err(error) => result = Err(error),
             }
