@@ -5,7 +5,9 @@
 //! the node opens only the marked shard, and removes the mark once that has matched a committed digest.
 //! Each check that can mark a directory runs again meanwhile, and its mark is final.
 
+use mergeledger_executor::MAX_AGE;
 use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_storage::{Disk, StorageError, read_atomic_file, write_atomic_file};
 use mergeledger_types::{BlockNumber, NodeId, ShardId};
 
@@ -16,6 +18,7 @@ const FILE_NAME: &str = "actor-migration";
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ActorMigration {
     pub is_pending: bool,
+    has_file: bool,
     pub suspended_mark: Option<(ShardId, BlockNumber)>,
 }
 
@@ -33,7 +36,7 @@ impl ActorMigration {
             Err(StorageError::Corrupt { .. }) => true,
             result => result?.is_some(),
         };
-        Ok(Self { is_pending, suspended_mark })
+        Ok(Self { is_pending, has_file: is_pending, suspended_mark })
     }
 
     /// Returns whether the node may read, change or delete the files of `shard`.
@@ -48,9 +51,35 @@ impl ActorMigration {
         self.suspended_mark.is_none_or(|(_, block)| has_digest && watermark >= block)
     }
 
-    pub fn finish_migration(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
-        disk.remove_file(FILE_NAME)?;
-        self.is_pending = false;
+    /// The source of a snapshot may not have repaired its history yet, so the receiver repairs its copy.
+    pub fn handle_snapshot_progress(&mut self, config: &ClusterConfig) {
+        self.is_pending |= find_last_actorless_block(config).is_some();
+    }
+
+    /// Makes a migration that a snapshot has begun survive a restart. Retries while the disk is full.
+    pub fn write_missing_file(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
+        if self.is_pending && !self.has_file {
+            match Self::begin(disk) {
+                Ok(()) => self.has_file = true,
+                Err(StorageError::NoSpace) => {}
+                Err(error) => return Err(error),
+            }
+        }
         Ok(())
     }
+
+    pub fn finish_migration(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
+        if self.has_file {
+            disk.remove_file(FILE_NAME)?;
+        }
+        (self.is_pending, self.has_file) = (false, false);
+        Ok(())
+    }
+}
+
+/// Returns the last block that can lack an actor, or `None` if release 0.5.0 has never run the ledger.
+pub(crate) fn find_last_actorless_block(config: &ClusterConfig) -> Option<BlockNumber> {
+    let index = config.rules.iter().position(|rules| rules.version == RulesVersion::WALLET)?;
+    let next_rules = config.rules.get(index + 1);
+    Some(next_rules.map_or(BlockNumber(u64::MAX), |rules| rules.first_block + u64::from(MAX_AGE)))
 }

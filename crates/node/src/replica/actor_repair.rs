@@ -14,6 +14,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, ShardId};
 use super::membership::list_siblings;
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
+use crate::actor_migration::find_last_actorless_block;
 use crate::context::Context;
 
 const STEP_OPERATION_COUNT: usize = 1 << 16;
@@ -63,7 +64,8 @@ impl ActorRepair {
             return None;
         }
         if self.last_block.is_none() {
-            let last_block = flushable_block + u64::from(MAX_AGE);
+            let last_block = (find_last_actorless_block(&context.feed.config).into_iter())
+                .fold(flushable_block + u64::from(MAX_AGE), Ord::min);
             let first_actor = context.feed.config.audit_log.actors.0.first();
             let first_actor = first_actor.filter(|_| !list_siblings(shard.id, context).is_empty());
             self.checked_block =

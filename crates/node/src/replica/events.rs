@@ -204,6 +204,7 @@ impl Replica {
             }
             (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
                 let (receiver, progress) = result?;
+                context.actor_migration.handle_snapshot_progress(&context.feed.config);
                 match progress {
                     // Only a replica that has matched a committed digest serves a snapshot.
                     SnapshotProgress::HistoryDiffers(block) => {

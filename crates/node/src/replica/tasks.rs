@@ -9,6 +9,7 @@ use super::queries::create_query_work;
 use super::shard::Shard;
 use super::shard::{ActorSearch, CheckpointExtent, ShardError};
 use super::{Phase, Replica, ReplicaEvent, ReplicaTask, Work};
+use crate::actor_migration::find_last_actorless_block;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::ingest::{BatchPart, ColdJobUsage, Intake, LookupScope, ParentSource, check_ids};
@@ -177,7 +178,9 @@ impl Replica {
             max_duration: context.limits.max_pin_duration,
         };
         let config = Arc::clone(&context.feed.config);
-        let log = context.actor_migration.is_pending.then(|| self.log.clone());
+        let may_lack_actors =
+            context.actor_migration.is_pending || find_last_actorless_block(&config).is_some();
+        let log = may_lack_actors.then(|| self.log.clone());
         let search = ActorSearch {
             actors: context.feed.config.audit_log.actors.clone(),
             watermark: context.feed.watermark,
