@@ -66,6 +66,19 @@ async fn history_without_actors_is_repaired_and_archiving_continues() {
     check_restart_and_backup(&mut cluster).await;
 }
 
+/// upgrades-2. No log has the first blocks of shard 0, so node 3 needs a snapshot.
+#[tokio::test]
+async fn node_that_starts_empty_repairs_the_history_of_its_snapshot() {
+    let mut cluster = ReleasedCluster::extract_fixture("unarchived-cluster-0.5.0.tar.xz", &[]);
+    for node in NODES {
+        remove_checkpointed_effects(&cluster, node);
+    }
+    std::fs::remove_dir_all(cluster.get_path("node-3/data")).unwrap();
+    start_nodes(&mut cluster);
+    wait_for_migration(&cluster, &NODES);
+    cluster.run_successfully("audit --from-block 1");
+}
+
 fn start_nodes(cluster: &mut ReleasedCluster) {
     NODES.into_iter().for_each(|node| _ = cluster.start_node(node));
 }
