@@ -69,12 +69,13 @@ async fn history_without_actors_is_repaired_and_archiving_continues() {
 /// upgrades-2. No log has the first blocks of shard 0, so node 3 needs a snapshot.
 #[tokio::test]
 async fn node_that_starts_empty_repairs_the_history_of_its_snapshot() {
-    let mut cluster = ReleasedCluster::extract_fixture("unarchived-cluster-0.5.0.tar.xz", &[]);
+    let mut cluster = ReleasedCluster::extract_fixture("halted-cluster-0.5.0.tar.xz", &[]);
     for node in NODES {
         remove_checkpointed_effects(&cluster, node);
     }
     std::fs::remove_dir_all(cluster.get_path("node-3/data")).unwrap();
     start_nodes(&mut cluster);
+    check_outcomes_and_actors(&cluster, |_| false).await;
     wait_for_migration(&cluster, &NODES);
     cluster.run_successfully("audit --from-block 1");
 }
