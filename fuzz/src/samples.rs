@@ -83,7 +83,7 @@ pub fn create_requests() -> Vec<Request> {
     let queries = [
         Query::ReadAccounts((0..5).map(AccountId).collect()),
         Query::FindPayments((0..5).map(PaymentId).collect()),
-        Query::ReadSettlements((0..32).map(PaymentId).collect(), SettlementRange::ALL),
+        Query::ReadSettlements((0..32).map(PaymentId).collect(), SettlementRange::ALL, None),
         Query::PinBlock,
         Query::ScanAccounts { cursor: 0 },
         Query::Summarize,

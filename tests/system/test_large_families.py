@@ -152,6 +152,25 @@ def test_hidden_settlements_count_towards_no_limit_of_a_list():
 
 
 @pytest.mark.resources(seconds=60)
+def test_list_costs_little_after_many_hidden_refusals():
+    cluster = start_cluster_with_hold()
+    cluster.create_accounts(3)
+    settlement_id = cluster.commit_operations(build_captures("visible", 1))[0]["settlement_id"]
+    fee = {"from": "3", "to": "1", "amount": "1", "asset": 1}
+    cluster.submit_operations(build_captures("hidden", 100_000, extra_legs=[fee]))
+    options = ("--name", "shop", "--role", "read", "--read-accounts", 2, "--namespace=shop")
+    token = cluster.run_command("token", "create", *options).stdout.strip()
+    hold_id = cluster.fetch_json(f"/v1/payments/{settlement_id}")["settled_payment_id"]
+    start_seconds = read_cpu_seconds(cluster)
+    for _ in range(3):
+        page = cluster.fetch_json(f"/v1/payments/ledger:{hold_id}/settlements?limit=1", token=token)
+        ids = [it["id"] for it in page["settlements"]]
+        require_condition(ids == [settlement_id] and "next_cursor" not in page, f"got {page}")
+    cpu_seconds = read_cpu_seconds(cluster) - start_seconds
+    check_promise(cpu_seconds < 3, f"3 lists took {cpu_seconds} CPU-s")
+
+
+@pytest.mark.resources(seconds=60)
 def test_concurrent_lists_stay_within_the_budget():
     cluster = start_cluster_with_hold()
     freeze_payee(cluster)
@@ -208,6 +227,10 @@ def test_new_key_of_an_open_hold_commits_during_an_archive_outage():
     wait_until(grow_history, 120, "the local deletion of the first blocks")
     mount_point.unlink()
     mount_point.mkdir()
+    path, body = "/v1/payments/hold/captures", {"amount": "2000000"}
+    status, seconds = cluster.measure_request(path, body, key="excessive")
+    # The node's timeout is 30 s.
+    check_promise(status == 422 and seconds < 20, f"got {status} after {seconds:.1f} s")
     for operation in [
         *build_captures("second", 1),
         {"key": "a", "type": "void", "hold_id": "hold"},

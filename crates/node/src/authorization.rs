@@ -185,7 +185,7 @@ mod tests {
         vec![
             (Query::ReadAccounts(vec![]), READ),
             (Query::FindPayments(vec![]), READ),
-            (Query::ReadSettlements(vec![], mergeledger_types::SettlementRange::NONE), READ),
+            (Query::ReadSettlements(vec![], mergeledger_types::SettlementRange::NONE, None), READ),
             (Query::PinBlock, READ),
             (Query::ScanAccounts { cursor: 0 }, READ),
             (

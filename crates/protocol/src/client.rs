@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use mergeledger_types::{
     Account, AccountId, BlockNumber, DecidedBlock, Denial, Legs, Lineage, NodeId, OperationTable,
-    Outcome, PaymentId, PaymentSettlements, Refusal, SettlementRange, ShardId, ShardSummary,
+    Outcome, PaymentId, PaymentSettlements, Refusal, Scope, SettlementRange, ShardId, ShardSummary,
     StoredOperation,
 };
 use serde::{Deserialize, Serialize};
@@ -145,7 +145,9 @@ pub enum Query {
         first_block: BlockNumber,
     },
     /// Like `FindPayments`, but also returns each payment's remainders, and a range of its settlements.
-    ReadSettlements(Vec<PaymentId>, SettlementRange),
+    /// The range skips those that the scope, a token's, may not read. That scope is ignored unless
+    /// the caller's certificate may read all accounts.
+    ReadSettlements(Vec<PaymentId>, SettlementRange, Option<Box<Scope>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

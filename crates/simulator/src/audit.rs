@@ -202,7 +202,7 @@ impl ReplicaReader {
         // `check_settlement_lists` fails for a longer list.
         let limit = (MAX_READ_KEY_COUNT / MAX_SETTLEMENT_READ_ID_COUNT - 1) as u32;
         let range = SettlementRange { cursor: None, limit };
-        chunks.next().map(|ids| Query::ReadSettlements(ids.to_vec(), range))
+        chunks.next().map(|ids| Query::ReadSettlements(ids.to_vec(), range, None))
     }
 }
 

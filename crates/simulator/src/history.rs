@@ -185,7 +185,9 @@ impl CallRecorder for History {
                     .collect()
             }
             (
-                Call::SendRequest(Request::Query { query: Query::ReadSettlements(ids, _), .. }),
+                Call::SendRequest(Request::Query {
+                    query: Query::ReadSettlements(ids, ..), ..
+                }),
                 Ok(Reply::Response(Response::Answer { block, answer: Answer::Settlements(reads) })),
             ) => {
                 let reads = ids.iter().zip(reads).map(|(&id, read)| {

@@ -168,7 +168,11 @@ impl Traffic {
             return Call::SendRequest(Request::Query {
                 shard: cluster.get_config().get_shard_count().get_payment_shard(id),
                 block: BlockSelector::AtLeast(cluster.get_newest_seen_block()),
-                query: Query::ReadSettlements(vec![id], SettlementRange { cursor: None, limit: 2 }),
+                query: Query::ReadSettlements(
+                    vec![id],
+                    SettlementRange { cursor: None, limit: 2 },
+                    None,
+                ),
             });
         }
         let at_least = Consistency::AtLeast(cluster.get_newest_seen_block());

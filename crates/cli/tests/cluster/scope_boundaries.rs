@@ -142,7 +142,12 @@ async fn reader_of_one_leg_gets_no_account_or_amount_of_another() {
     let (first_block, accounts) = (BlockNumber(1), vec![]);
     for query in [
         Query::FindPayments(ids.clone()),
-        Query::ReadSettlements(ids, SettlementRange { cursor: None, limit: 100 }),
+        // The query's scope must not widen the certificate's.
+        Query::ReadSettlements(
+            ids,
+            SettlementRange { cursor: None, limit: 100 },
+            Some(Box::new(mergeledger_types::Role::Admin.into())),
+        ),
         Query::ReadAccounts([payer, payee].map(AccountId).into()),
         Query::ScanAccounts { cursor: 0 },
         Query::ExportPayments { first_block, accounts, operation_limit: 1000 },

@@ -6,7 +6,6 @@ use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{Answer, BlockSelector, MAX_SETTLEMENT_READ_ID_COUNT, Query};
 use mergeledger_types::{
     BlockNumber, ParentState, PaymentId, PaymentSettlements, SettlementPosition, SettlementRange,
-    StoredOperation,
 };
 
 use crate::core::Reply;
@@ -14,8 +13,6 @@ use crate::{Client, ClientError, Consistency};
 
 /// The most settlements in one answer.
 const MAX_QUERY_SETTLEMENT_COUNT: u32 = 1024;
-/// Each further query for a list asks for at least this many, because the scope may hide them.
-const MIN_QUERY_SETTLEMENT_COUNT: u32 = 256;
 
 impl Client {
     /// Like [`Self::find_payments`], but also returns each payment's settlements, its remainders
@@ -161,19 +158,16 @@ impl Client {
         limit: u32,
         block: BlockNumber,
     ) -> Result<(), ClientError> {
-        let is_readable = |record: &StoredOperation| self.scope.can_read_record(record.to_view());
-        list.settlements.retain(is_readable);
         while let Some(cursor) = list.next_cursor
             && let Some(missing_count) = (limit as usize).checked_sub(list.settlements.len())
         {
-            let limit = (missing_count as u32)
-                .clamp(MIN_QUERY_SETTLEMENT_COUNT, MAX_QUERY_SETTLEMENT_COUNT);
+            let limit = (missing_count as u32).clamp(1, MAX_QUERY_SETTLEMENT_COUNT);
             let (ids, range) =
                 ([list.payment.operation.id], SettlementRange { cursor: Some(cursor), limit });
             // Another replica may answer, which must have the blocks of the earlier pages.
             let page = self.query_ranges(&ids, range, block.max(cursor.block)).await?.pop();
             let page = page.flatten().ok_or(ClientError::UnexpectedResponse)?;
-            list.settlements.extend(page.settlements.into_iter().filter(is_readable));
+            list.settlements.extend(page.settlements);
             (list.state, list.next_cursor) = (page.state, page.next_cursor);
         }
         Ok(())
@@ -197,7 +191,9 @@ impl Client {
             };
         }
         let shard = self.get_cached_config().get_shard_count().get_payment_shard(ids[0]);
-        let query = Query::ReadSettlements(ids.to_vec(), range);
+        // A node knows only the certificate's scope, which may be wider than this caller's.
+        let filter = (!self.scope.can_read_all()).then(|| Box::new(self.scope.as_ref().clone()));
+        let query = Query::ReadSettlements(ids.to_vec(), range, filter);
         match self.send_query(None, shard, BlockSelector::AtLeast(block), query).await? {
             Answer::Settlements(payments) => Ok(payments),
             _ => Err(ClientError::UnexpectedResponse),

@@ -70,7 +70,7 @@ impl Keys {
             }
             Self::Payments(_) => (Query::FindPayments(vec![]), MAX_READ_KEY_COUNT),
             Self::Settlements(_) => (
-                Query::ReadSettlements(vec![], SettlementRange::NONE),
+                Query::ReadSettlements(vec![], SettlementRange::NONE, None),
                 MAX_SETTLEMENT_READ_ID_COUNT,
             ),
         }
@@ -375,7 +375,7 @@ impl Call {
         stage.deadline = stage.deadline.max(self.deadline);
         match (&mut stage.query, &self.keys) {
             (Query::FindPayments(keys), Keys::Payments(ids))
-            | (Query::ReadSettlements(keys, _), Keys::Settlements(ids)) => {
+            | (Query::ReadSettlements(keys, ..), Keys::Settlements(ids)) => {
                 keys.push(ids[origin.index as usize])
             }
             (Query::ReadAccounts(keys), Keys::Snapshot(ids) | Keys::Accounts(ids)) => {

@@ -210,8 +210,8 @@ impl Task {
         };
         let (ids, create_query): (_, fn(_) -> _) = match query {
             Query::FindPayments(ids) => (ids, Query::FindPayments),
-            Query::ReadSettlements(ids, SettlementRange::NONE) => {
-                (ids, |ids| Query::ReadSettlements(ids, SettlementRange::NONE))
+            Query::ReadSettlements(ids, SettlementRange::NONE, None) => {
+                (ids, |ids| Query::ReadSettlements(ids, SettlementRange::NONE, None))
             }
             _ => return None,
         };
@@ -313,7 +313,7 @@ fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
     match (query, answer) {
         (Query::ReadAccounts(ids), Answer::Accounts(accounts)) => ids.len() == accounts.len(),
         (Query::FindPayments(ids), Answer::Payments(payments)) => ids.len() == payments.len(),
-        (Query::ReadSettlements(ids, _), Answer::Settlements(payments)) => {
+        (Query::ReadSettlements(ids, ..), Answer::Settlements(payments)) => {
             ids.len() == payments.len()
         }
         (Query::PinBlock, Answer::Pinned)

@@ -127,7 +127,7 @@ impl FakeLedger {
                 };
                 Answer::Summary(ShardSummary { assets: vec![totals], ..Default::default() })
             }
-            Query::ReadSettlements(ids, _) => Answer::Settlements(vec![None; ids.len()]),
+            Query::ReadSettlements(ids, ..) => Answer::Settlements(vec![None; ids.len()]),
             Query::GetBlockTime(target) => Answer::BlockTime(Some(target.0)),
             // Each block has one operation, and each replica has its own page size.
             &Query::HashHistory { first_block } => {

@@ -92,7 +92,7 @@ impl PendingQuery {
     }
 
     pub(super) fn validate_keys(&self, context: &Context) -> Result<(), Rejection> {
-        if matches!(&self.query, Query::ReadSettlements(ids, _) if ids.len() > MAX_SETTLEMENT_READ_ID_COUNT)
+        if matches!(&self.query, Query::ReadSettlements(ids, ..) if ids.len() > MAX_SETTLEMENT_READ_ID_COUNT)
         {
             let message = format!("a query can name at most {MAX_SETTLEMENT_READ_ID_COUNT} IDs");
             return Err(Rejection::Invalid(message));
@@ -118,7 +118,9 @@ impl PendingQuery {
         match &self.query {
             Query::ReadAccounts(ids) => ids.len() + 1,
             Query::FindPayments(ids) => ids.len() + 1,
-            Query::ReadSettlements(ids, range) => ids.len().max(1) * (1 + range.limit as usize) + 1,
+            Query::ReadSettlements(ids, range, _) => {
+                ids.len().max(1) * (1 + range.limit as usize) + 1
+            }
             Query::PinBlock | Query::GetBlockTime(_) => 1,
             Query::ScanAccounts { .. } | Query::Summarize | Query::HashHistory { .. } => {
                 BULK_QUERY_COST
@@ -298,10 +300,11 @@ impl QueryTask {
             }
         };
         let answer = match pending.query {
-            Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids, _) => {
+            Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids, ..) => {
                 let (range, targets) = match pending.query {
-                    Query::ReadSettlements(_, range) => {
-                        (Some(range), list_targets(range, pending.scope.as_deref()))
+                    Query::ReadSettlements(_, range, ref filter) => {
+                        let list_scope = pending.scope.as_deref().or(filter.as_deref());
+                        (Some(range), list_targets(range, list_scope))
                     }
                     _ => (None, vec![LookupTarget::ReleasedRecord]),
                 };

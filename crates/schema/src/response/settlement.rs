@@ -1,5 +1,7 @@
 //! The result of a single settlement, and the settlements of a payment.
 
+use std::time::Duration;
+
 use mergeledger_client::{Client, ClientError, Consistency, Rejection};
 use mergeledger_types::{
     BlockNumber, Body, LegPortion, Outcome, ParentLeg, ParentState, PaymentId, PaymentSettlements,
@@ -10,6 +12,9 @@ use utoipa::ToSchema;
 
 use super::{LegResponse, PaymentResponse, ResultResponse, Status};
 use crate::Decimal;
+
+/// Limits the read of a remainder, which only improves a refusal's message, and may need the archive.
+const REMAINDER_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `id` is the settlement's UUID if it is stored, and not the caller's key.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -102,7 +107,8 @@ async fn describe_excess(
     };
     portions.iter().find(|portion| portion.amount.is_some())?;
     let read = client.read_settlement_page(parent, SettlementRange::NONE, Consistency::Session);
-    let ParentState { legs, .. } = read.await.ok()??.state?;
+    let result = tokio::time::timeout(REMAINDER_READ_TIMEOUT, read).await.ok()?;
+    let ParentState { legs, .. } = result.ok()??.state?;
     portions.iter().find_map(|&LegPortion { leg_index, amount }| {
         let index = leg_index.map(usize::from).or(legs.iter().position(|leg| !leg.is_refund))?;
         let (amount, remainder) = (amount?, legs.get(index)?.remainder);
