@@ -28,8 +28,8 @@ creates its successor and lists again. A head has a committed log position, the 
   pruned name. The second listing shows that, no reader uses that head, and the next pruning deletes it.
 - **Pauses.** A cut needs an attempt that started within 2 s, and that has ended or is 800 ms old. Measuring from its end would accept an attempt that a pause had interrupted.
   With a timeout of 1 s, an archive that hangs would leave no margin between one attempt's expiry and the next one's timeout.
-- **Standstill.** A restore cannot tell a pause from a stop. So a leader that was not polled for 5 s cuts only after it has written a head, and so does a new leader whose last cut is that old
-  by the voters' median clock. If the first attempt fails or times out, it proposes `RequireHead`, which leads to the same wait as a recovery.
+- **Standstill.** A restore cannot tell a pause from a stop. So a leader that was not polled for 5 s cuts only after it has written a head, and so does a new leader that has started or had no push for 5 s,
+  unless a barrier or a cut has since confirmed that the cluster runs ([heads-6](bug-heads-6-long-blocks-hide-pause-from-new-leader.md)). If the first attempt fails or times out, it proposes `RequireHead`, which leads to the same wait as a recovery.
 - **Probes.** Every other node reads the newest head every 5 s, and every second once no head has been recorded for 2 s. It reports a seal, whose end the leader commits.
   It never judges another head, because its state may lag. A probe that passes the leader's own checks within 2 s makes a voter eligible as a successor.
   A probe only reads, so a node that has failed as the leader is not eligible for 30 s.

@@ -83,7 +83,7 @@ impl Leader {
             proposals: Vec::new(),
             archive_votes: BTreeMap::new(),
             checkpoint_votes: BTreeMap::new(),
-            heads: HeadWriter::new(leadership),
+            heads: HeadWriter::new(context.now, leadership),
             reports,
             cuts: CutScheduler::new(context.now),
             cap_window: None,
@@ -241,9 +241,7 @@ impl Leader {
             return;
         }
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
-        self.heads.detect_standstill(context.now, &self.state, || {
-            member.get_clocks_mut().estimate_unix_micros(context, &self.state.membership.voters)
-        });
+        self.heads.detect_standstill(context.now, &self.state);
         let committed = member.get_applied_state().expect("a leader has a state");
         let has_attempted_head = self.heads.poll_attempts(context, committed);
         self.propose_head_entries(context, false);

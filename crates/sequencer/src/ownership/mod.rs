@@ -6,6 +6,7 @@
 
 mod attempt;
 mod prober;
+mod standstill;
 mod writer;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::attempt::{HeadAttempt, HeadResult};
 pub(crate) use self::prober::ArchiveProber;
+pub(crate) use self::standstill::StandstillDetector;
 pub(crate) use self::writer::HeadWriter;
 use crate::state::State;
 

@@ -11,6 +11,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
 use super::HeadCheck;
 use super::attempt::{HeadAttempt, HeadResult, Outcome};
+use super::standstill::MAX_STANDSTILL_DURATION;
 use crate::context::Context;
 use crate::message::Leadership;
 use crate::state::{Entry, State};
@@ -23,8 +24,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(800);
 /// A recovered leader succeeds only a head that has stayed the newest for this long. If its disks are
 /// copies, the running original writes a head meanwhile, and so keeps the lineage.
 const WATCH_DURATION: Duration = ATTEMPT_INTERVAL.saturating_mul(2);
-/// Half of a restore's watch, which can start a few seconds before the standstill if heads are slow.
-const MAX_STANDSTILL_DURATION: Duration = Duration::from_secs(5);
 /// A leader hands over once its attempts have failed for this long.
 const FAILURE_HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Or once none has ended for this long. An attempt has up to three times the requests of a probe,
@@ -49,7 +48,7 @@ pub(crate) struct HeadWriter {
     error: Option<String>,
     /// No cut is permitted until an attempt that started at this time or later has written a head.
     min_write_time: Option<MonotonicTime>,
-    last_poll_time: Option<MonotonicTime>,
+    last_poll_time: MonotonicTime,
     /// When an attempt last reached the archive, or else when this leader started or resumed.
     contact_time: MonotonicTime,
     has_last_attempt_failed: bool,
@@ -58,7 +57,7 @@ pub(crate) struct HeadWriter {
 }
 
 impl HeadWriter {
-    pub fn new(leadership: Leadership) -> Self {
+    pub fn new(now: MonotonicTime, leadership: Leadership) -> Self {
         Self {
             leadership,
             next_attempt_time: MonotonicTime::default(),
@@ -72,34 +71,27 @@ impl HeadWriter {
             later_tail: None,
             error: None,
             min_write_time: None,
-            last_poll_time: None,
-            contact_time: MonotonicTime::default(),
+            last_poll_time: now,
+            contact_time: now,
             has_last_attempt_failed: false,
             probe_times: BTreeMap::new(),
         }
     }
 
-    /// Requires a new head if the cluster may have stood still. A new leader can tell only by the time of
-    /// the last cut, and by `estimate_unix_micros`. Must precede [`Self::poll_attempts`].
-    pub fn detect_standstill(
-        &mut self,
-        now: MonotonicTime,
-        state: &State,
-        estimate_unix_micros: impl FnOnce() -> u64,
-    ) {
-        let last_poll_time = self.last_poll_time.replace(now);
-        let duration = last_poll_time.map(|time| now - time).unwrap_or_else(|| {
-            let cut_age = estimate_unix_micros().abs_diff(state.last_timestamp_micros);
-            Duration::from_micros(cut_age).saturating_sub(state.config.block_interval)
-        });
-        if duration >= MAX_STANDSTILL_DURATION && state.archive.head_number > 0 {
-            self.min_write_time = Some(now);
-        }
-        if duration >= MAX_STANDSTILL_DURATION || last_poll_time.is_none() {
-            self.contact_time = now;
+    /// Requires a new head if this leader has stood still. Must precede [`Self::poll_attempts`].
+    pub fn detect_standstill(&mut self, now: MonotonicTime, state: &State) {
+        if now - std::mem::replace(&mut self.last_poll_time, now) >= MAX_STANDSTILL_DURATION {
+            self.handle_standstill(now, state);
         }
         if state.ownership.head_check == HeadCheck::Waived {
             self.min_write_time = None;
+        }
+    }
+
+    pub fn handle_standstill(&mut self, now: MonotonicTime, state: &State) {
+        self.contact_time = now;
+        if state.archive.head_number > 0 {
+            self.min_write_time = Some(now);
         }
     }
 

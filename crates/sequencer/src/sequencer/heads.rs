@@ -38,6 +38,24 @@ impl Sequencer {
         }
     }
 
+    /// After a gap, a member requests a barrier, because the next cut may be late or halted.
+    pub(super) fn poll_standstill_detector(&mut self) {
+        let now = self.context.now;
+        self.standstill_detector.detect_gap(now, self.router.get_last_push_time());
+        if self.is_standstill_possible()
+            && self.voter.get_member().is_some()
+            && self.has_feed()
+            && self.get_ledger_state().owns_lineage()
+            && self.follower.get_state().is_some_and(|state| state.archive.head_number > 0)
+        {
+            self.current_blocks.push_confirmation(now, self.context.limits.keepalive_interval);
+        }
+    }
+
+    pub(super) fn is_standstill_possible(&self) -> bool {
+        self.standstill_detector.is_standstill_possible(self.get_confirmation_time())
+    }
+
     /// Reports the last block that this node's audit has found restorable. Only a leader's counts.
     pub fn record_audit(&mut self, block: BlockNumber) {
         if let Some(leader) = &mut self.leader {

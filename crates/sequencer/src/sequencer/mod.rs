@@ -23,7 +23,7 @@ use crate::handover::Handover;
 use crate::leader::Leader;
 use crate::marker::Marker;
 use crate::message::{CommandRequest, Leadership, Message};
-use crate::ownership::ArchiveProber;
+use crate::ownership::{ArchiveProber, StandstillDetector};
 use crate::persistence::{MarkerFile, WriteQueue, WriteResult, has_released_marker_file};
 use crate::proxy::ProxySelector;
 use crate::recovery::Recovery;
@@ -50,6 +50,7 @@ pub struct Sequencer {
     voter: Voter,
     leader: Option<Leader>,
     prober: ArchiveProber,
+    standstill_detector: StandstillDetector,
     recovery: Recovery,
     handover: Option<Handover>,
     last_message_times: BTreeMap<NodeId, MonotonicTime>,
@@ -84,6 +85,7 @@ impl Sequencer {
             voter: Voter::new(writes, stored.log),
             leader: None,
             prober: ArchiveProber::default(),
+            standstill_detector: StandstillDetector::default(),
             recovery: Recovery::default(),
             handover: None,
             last_message_times: BTreeMap::new(),
@@ -385,6 +387,7 @@ impl Sequencer {
         self.context.node_count = self.directory.get_nodes().len();
         // A handover ends the leader's role, so the backoff must start before it.
         self.poll_prober();
+        self.poll_standstill_detector();
         self.poll_consensus();
         self.directory.follow_state(&self.follower, &mut self.voter.writes);
         let report_loss_time = self.router.find_report_loss_time(&self.context);
@@ -446,14 +449,18 @@ impl Sequencer {
             && let Some(state) =
                 member.get_applied_state().filter(|_| member.has_applied_whole_log())
         {
-            self.leader = Some(Leader::new(
+            let mut leader = Leader::new(
                 &self.context,
                 leadership,
                 self.router.get_push_count(leadership),
                 state.clone(),
                 self.router.cluster_load,
                 self.router.routes.clone(),
-            ));
+            );
+            if self.is_standstill_possible() {
+                leader.heads.handle_standstill(self.context.now, state);
+            }
+            self.leader = Some(leader);
             self.schedule_poll();
         }
     }

@@ -170,6 +170,75 @@ fn resumed_cluster_waits_until_the_archive_returns_or_is_declared_gone() {
     });
 }
 
+/// See `journal/bug-heads-6-long-blocks-hide-pause-from-new-leader.md`.
+#[test]
+fn new_leader_detects_a_pause_with_the_longest_block_interval() {
+    for seed in 0..3 {
+        let mut parameters = create_parameters(seed);
+        parameters.genesis.block_interval = Duration::from_secs(10);
+        let ledger = &mut Ledger::new(parameters, seed);
+        let leader = ledger.cluster.find_leader().unwrap();
+        ledger.apply_to_all_nodes(NodeAction::Pause);
+        ledger.cluster.run_for(RESTORE_WATCH_DURATION);
+        write_seal(ledger);
+        ledger.cluster.apply_action(STOP_ARCHIVE);
+        ledger.cluster.apply_to_node(leader, NodeAction::Kill);
+        ledger.apply_to_all_nodes(NodeAction::Resume);
+        ledger.cluster.run_for(Duration::from_secs(5));
+        assert_eq!(get_leader_ledger_state(ledger), LedgerState::AwaitingHead);
+        ledger.cluster.heal_faults();
+        assert_eq!(wait_for_end(&mut ledger.cluster), SEAL.into());
+    }
+}
+
+/// See `journal/bug-heads-1-leader-change-halts-ledger-in-archive-outage.md`.
+#[test]
+fn leader_change_in_an_archive_outage_halts_nothing_while_block_time_is_ahead() {
+    run_custom_scenario(create_parameters, |ledger| {
+        for micros in [120_000_000, -120_000_000] {
+            ledger.apply_to_all_nodes(NodeAction::ShiftClock { micros });
+            ledger.run_load(Duration::from_secs(2));
+        }
+        ledger.cluster.apply_action(STOP_ARCHIVE);
+        replace_leader(ledger);
+    });
+}
+
+#[test]
+fn paused_or_restarted_followers_lead_in_an_archive_outage() {
+    use NodeAction::{Kill, Pause, Resume, Start};
+    for (stop_action, start_action) in [(Pause, Resume), (Kill, Start)] {
+        run_custom_scenario(create_parameters, |ledger| {
+            ledger.cluster.run_for(Duration::from_secs(2));
+            ledger.cluster.apply_action(STOP_ARCHIVE);
+            let leader = ledger.cluster.find_leader().unwrap();
+            for node in ledger.cluster.list_nodes().into_iter().filter(|&node| node != leader) {
+                ledger.cluster.apply_to_node(node, stop_action);
+                ledger.cluster.run_for(Duration::from_secs(7));
+                ledger.cluster.apply_to_node(node, start_action);
+                ledger.cluster.run_for(Duration::from_secs(2));
+            }
+            replace_leader(ledger);
+        });
+    }
+}
+
+fn get_leader_ledger_state(ledger: &mut Ledger) -> LedgerState {
+    let leader = ledger.cluster.find_leader().unwrap();
+    ledger.cluster.get_status(leader).unwrap().sequencer.ledger_state
+}
+
+/// Kills the leader, asserts that its successor commits, and heals all faults.
+fn replace_leader(ledger: &mut Ledger) {
+    let leader = ledger.cluster.find_leader().unwrap();
+    ledger.cluster.apply_to_node(leader, NodeAction::Kill);
+    ledger.cluster.run_for(Duration::from_secs(3));
+    assert_eq!(get_leader_ledger_state(ledger), LedgerState::Open);
+    let payment = ledger.create_payment();
+    ledger.commit_operation(&payment);
+    ledger.cluster.heal_faults();
+}
+
 /// See `journal/bug-lead-4-corrupt-seal-is-ignored.md`.
 #[test]
 fn corrupt_seal_halts_the_ledger_until_it_is_readable() {
