@@ -369,9 +369,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [frames-2](bug-frames-2-url-account-reads-bypass-the-memory-budget.md),
 [frames-3](bug-frames-3-early-rejection-is-lost-over-http2.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
+[heads-1](bug-heads-1-leader-change-halts-ledger-in-archive-outage.md),
+[heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
 [heads-3](bug-heads-3-read-error-deletes-only-id-index.md),
 [heads-4](bug-heads-4-backup-needs-overwrite-permission.md),
 [heads-5](bug-heads-5-verify-passes-below-reported-block.md),
+[heads-6](bug-heads-6-long-blocks-hide-pause-from-new-leader.md),
 [history-1, status overstates restorable](bug-history-1-status-overstates-restorable-block.md),
 [history-2](bug-history-2-lookup-mixes-two-holds.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
@@ -468,7 +471,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [orders-4](bug-orders-4-replay-reverses-update-of-caller.md),
 [orders-6](bug-orders-6-skipped-update-reverses-restored-one.md),
 [overload-1](bug-overload-1-elections-raise-admission-limit.md),
+[parents-1](bug-parents-1-hidden-refusals-make-lists-unreadable.md),
 [parents-2](bug-parents-2-command-on-fast-node-extends-expiry.md),
+[parents-4](bug-parents-4-excessive-capture-waits-for-the-archive.md),
 [portals-1](bug-portals-1-truncated-body-is-called-invalid.md),
 [portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),
 [portals-3](bug-portals-3-backoff-delays-indexer-failover.md),
@@ -595,6 +600,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [tools-10](bug-tools-10-lost-index-prevents-offline-backup.md),
 [upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
 [upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
+[upgrades-1](bug-upgrades-1-halted-ledger-with-two-senders.md),
+[upgrades-2](bug-upgrades-2-empty-node-copies-history-without-actors.md),
 [voters-1](bug-voters-1-full-disks-fence-running-majority.md),
 [voters-2](bug-voters-2-handover-goes-to-stale-leader.md),
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),

@@ -198,7 +198,7 @@ The reviewer itself changed two tests. The feed's test of a crash now reads with
 
 ## 0.6.0
 
-A model that wrote none of these changes gave the verdicts, which are model-labelled. It compared `50732311` with `f6dc749c`, and ran nothing.
+A model that wrote none of these changes gave the verdicts, which are model-labelled. It compared `50732311` with `69da1aa8`, and ran nothing.
 It read every hunk that removes or changes a line of a test, a harness or the simulator, apart from imports. It judged the deleted files of `row add` and `row remove` by their tests' names.
 
 ### Weaker
@@ -228,8 +228,9 @@ It read every hunk that removes or changes a line of a test, a harness or the si
 | Go's `TestEndedContextSendsNothing`, Python's `test_result_of_another_operation_raises` | Expect no status and `unknown`, instead of `Invalid` and an exception. | As strict. The conformance suite is stricter: it no longer accepts the exception. |
 | `legacy_state_of_a_caller_*`, `caller_can_neither_take_*`, `legacy_state_never_raises_a_remainder` | Any `legacy` field of a caller is invalid. The check of its leg count is gone with that input. | Stricter, with the same remainders and balances. |
 | `bootstrap_continues_an_interrupted_restore`, `bad_object_fails_the_restore_*`, `create_ledger_with_wrong_supply` | Assert the refusals of seals-1 and newcomer-5, where they had relied on those bugs. | Stricter. They reach the same later assertions. |
-| Lookups in `scopes.rs` and `scope_boundaries.rs` | Name a payment of `global` as `ledger:UUID`. One also expects `leg`. | As strict, and stricter. |
+| `id_with_two_senders_in_one_block_stays_lost` | It required the bug upgrades-1. Its replacement adds skipped, cancelled and repeated entries, and requires the exact recovery. | Stricter. |
+| Lookups in `scopes.rs` and `scope_boundaries.rs` | Name a payment of `global` as `ledger:UUID`. One also expects `leg`, and one sends an admin's scope in its query. | As strict, and stricter. |
 | `width_that_the_sample_finds_*` | Pads to 40 digits instead of 30. | As strict. New tests cover 6 and 32 digits outside the sample, and known-10 has expected failures again. |
 | `family_is_found_in_every_block_*`, the client's `legacy_settlements::tests`, `restore_continues_from_history_*` | A repeated ID instead of a family, the batched reader, and the new deleter. | As strict, with the same values. |
-| The simulator's audit and settlements | Reads up to 511 settlements per parent, and states no `legacy` field. | As strict: a longer list fails the run. |
+| The simulator's audit and settlements | Reads up to 511 settlements per parent, and states no `legacy` field. It reads block times from a node's feed. | As strict: a longer list fails the run. |
 | `new_clients_avoid_a_late_row_during_an_upgrade`, `node_files_of_an_earlier_release_*`, `validates_commands_*`, a mock reply of Python, fakes and harnesses | New versions, texts, fields and signatures. | As strict. |
