@@ -578,6 +578,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-5](bug-sweep-5-simulated-operator-omits-a-loss.md),
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
 [sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md),
+[sweep-8](bug-sweep-8-verification-batch-exceeds-the-log-queue.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),

@@ -116,3 +116,11 @@ fn latency_recovers_within_three_seconds_of_an_outage() {
 fn move_ends_with_a_readable_majority_beside_a_diverged_node() {
     run_seed(24_138);
 }
+
+/// sweep-8
+#[test]
+fn settlements_without_a_parent_are_decided_with_the_smallest_log_queue() {
+    for seed in [1_000_409, 1_002_159] {
+        run_wallet_seed(seed);
+    }
+}

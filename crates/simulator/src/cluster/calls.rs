@@ -170,11 +170,17 @@ impl Cluster {
             }
             let client = self.add_client(ClientOptions::default());
             // The result for a missing parent is unknown if the client has resent the request.
-            let results = self.run_call(client, Call::Submit(operations)).results.values();
             let lacks_parent = |outcome: Outcome| {
                 outcome.get_refusal().is_some_and(|it| it.reason == RefusalReason::PaymentNotFound)
             };
-            if results.filter_map(SubmitResult::get_outcome).all(lacks_parent) {
+            let mut is_finished = true;
+            // That refusal is not stored, so a batch of them above a simulated
+            // `max_log_queue_bytes` would block the log and be rejected on every attempt.
+            for batch in operations.chunks(8) {
+                let results = self.run_call(client, Call::Submit(batch.to_vec())).results.values();
+                is_finished &= results.filter_map(SubmitResult::get_outcome).all(lacks_parent);
+            }
+            if is_finished {
                 return;
             }
         }
