@@ -43,3 +43,9 @@ Commits paused for 4.5, 3.2 and 4.6 s with 0.5.0, and for 5.6, 5.1 and 5.0 s wit
 | lead-4 | A corrupt newest head that may be a seal halts payments until an operator acts. |
 | recovery-1 | A bad sector in a shard's list of files or in a catalog delays its repair by 10 s. |
 | rules-3 | New rules always need a full stop. |
+
+## The fixes under random faults
+
+The record harness of the testers, who are models, ran `5cd07e9a` six times for 120 s: three seeds with three rows, and three with five rows.
+The runs were concurrent, on three cores each, and crossed a month's end. None had a violation, in its record, its audits or its restores.
+Its adapter needed one change, because `SettlementListResponse::read_settlements` now takes a range.
