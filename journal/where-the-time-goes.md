@@ -7,6 +7,7 @@ One 32-core machine sustains 500,000 to 750,000 writes/s of `national` on three 
 1. What do twenty four-core machines in five rows and three regions sustain, and what do they wait for at 2.5M writes/s?
 2. Why does an eight-core machine execute only as much `peak` as one local core?
 3. After each large change of routes, flow control or cost: what is the next bottleneck there?
+4. For 0.6.0: what do they sustain for 60 s with half of the load over HTTP, and how long does a payment take through the loss and return of a region?
 
 ## Method
 
