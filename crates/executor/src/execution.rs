@@ -40,6 +40,8 @@ pub struct StagedBlock {
     /// The admitted holds and settlements, until they are planned.
     planned_positions: Vec<Position>,
     has_expiry_trigger: bool,
+    /// This shard's messages of step 0 request the settlement round.
+    pub is_marked: bool,
     max_open_hold_count: u32,
     actors: Actors,
     /// Absent if the shard has no hold, settlement or expiry trigger.
@@ -104,6 +106,7 @@ impl StagedBlock {
                 supply_positions,
                 planned_positions,
                 has_expiry_trigger,
+                is_marked,
                 max_open_hold_count: input.max_open_hold_count,
                 actors: input.actors,
                 settlement_plan: None,
@@ -188,6 +191,11 @@ impl StagedBlock {
         let outbox =
             mark_messages(Outbox::from_messages(messages), plan.has_waiting_payment, shard_count);
         (self.settlement_plan, self.settlement_round) = (Some(plan), SettlementRound::new(outbox));
+    }
+
+    /// Follows [`Self::plan_settlements`], and precedes the first step.
+    pub fn get_settlement_demands(&self) -> &Outbox {
+        self.settlement_round.get_outbox()
     }
 
     /// Returns the next block's demands for what this one defers, if the last step fixed that.

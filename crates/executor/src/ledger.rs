@@ -242,13 +242,14 @@ impl ShardLedger {
     /// Stages the block after [`Self::get_block`], replacing any staged block. `stored` has the
     /// history record of each of its [unresolved IDs](StartedBlock::list_unresolved_ids) that is
     /// not deferred, by position in that list. `find_parent_state` takes some of
-    /// [`Self::list_settlements`].
+    /// [`Self::list_settlements`]. Returns the messages of the settlement round, which is step 1 if
+    /// any shard [requests](StartedBlock::requests_settlement_round) it.
     pub fn stage_block(
         &mut self,
         started: StartedBlock,
         stored: &[(u32, StoredOperation)],
         find_parent_state: FindParentState,
-    ) {
+    ) -> Outbox {
         let StartedBlock { block, mut staged_block, unresolved_indices, .. } = started;
         assert_eq!(block, self.state.block + 1, "a staged block must follow the newest block");
         assert!(!self.has_lost_actors(), "a deferred payment of block {block} lacks its actor");
@@ -256,7 +257,7 @@ impl ShardLedger {
         staged_block.attach_queue(&self.state.queue, &unresolved_indices, stored);
         staged_block.attach_cap_window(self.state.cap_window.clone());
         staged_block.plan_settlements(&self.state, find_parent_state);
-        self.staged_block = Some(staged_block);
+        self.staged_block.insert(staged_block).get_settlement_demands().clone()
     }
 
     /// Handles the step last sent, given the messages of all shards. All shards finish after the

@@ -57,6 +57,12 @@ impl StartedBlock {
         self.staged_block.get_operations()
     }
 
+    /// Returns whether this shard's own operations give the block a settlement round. The shard can then
+    /// send its messages of step 1 before it has received any of step 0.
+    pub fn requests_settlement_round(&self) -> bool {
+        self.staged_block.is_marked
+    }
+
     /// Returns the ID of each operation that repeats one of `earlier_ids`.
     pub fn list_unresolved_ids(&self) -> Vec<PaymentId> {
         let rows = self.staged_block.get_operations().get_rows();

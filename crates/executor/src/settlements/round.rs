@@ -45,6 +45,11 @@ impl SettlementRound {
         })
     }
 
+    /// Returns what [`Self::start_round`] will.
+    pub fn get_outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
     pub fn is_awaiting_demands(&self) -> bool {
         matches!(self.phase, Phase::AwaitingDemands(_))
     }

@@ -5,7 +5,8 @@
 //! shards may still need this shard's messages for them.
 //!
 //! A block's first demands are sent while its predecessor is still in its rounds. The messages
-//! that arrive for it stay in the exchange until that predecessor is finished.
+//! that arrive for it stay in the exchange until that predecessor is finished. A shard that
+//! requests the settlement round then sends it at once, so that round overlaps with the first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use mergeledger_types::{BlockNumber, MonotonicTime, ShardId};
 
 use super::chain_check::ChainCheck;
 use super::duty::Duty;
-use super::shard::{CutSource, QueuedBlock, Shard, ShardError};
+use super::shard::{CutSource, QueuedBlock, Shard, ShardError, StepResult};
 use super::{ReplicaEvent, Work};
 use crate::context::Context;
 use crate::exchange::{Exchange, Waiter};
@@ -28,6 +29,8 @@ pub(super) struct Execution {
     finished_block: BlockNumber,
     /// Of the block after `finished_block`.
     stage: Stage,
+    /// The messages of that block that no task has taken yet.
+    inboxes: StepInboxes,
     /// The blocks whose first demands are sent, until they are staged.
     queued_blocks: BTreeMap<BlockNumber, Box<QueuedBlock>>,
     /// Of the queued blocks and the staged one.
@@ -55,16 +58,42 @@ enum Stage {
     Waiting {
         step: u8,
         since: MonotonicTime,
-        /// At step 0, the messages of the round for deferred payments.
-        deferred_demands: Inbox,
     },
 }
 
-impl Stage {
-    fn new_waiting(step: u8, since: MonotonicTime) -> Self {
-        Self::Waiting { step, since, deferred_demands: Inbox::default() }
+/// A block's first task with messages can take those of three rounds.
+#[derive(Default)]
+struct StepInboxes {
+    /// The first step whose messages are missing.
+    awaited_step: u8,
+    deferred_demands: Inbox,
+    first_demands: Option<Inbox>,
+    /// Of any step after 0.
+    later_messages: Option<Inbox>,
+}
+
+impl StepInboxes {
+    fn insert_inbox(&mut self, inbox: Inbox) {
+        match self.awaited_step {
+            RoundId::DEFERRED_DEMAND_STEP => self.deferred_demands = inbox,
+            0 => self.first_demands = Some(inbox),
+            _ => self.later_messages = Some(inbox),
+        }
+        self.awaited_step = self.awaited_step.wrapping_add(1);
+    }
+
+    /// Returns the result of the last step.
+    fn run_steps(self, shard: &Shard, now: MonotonicTime) -> Result<StepResult, ShardError> {
+        let handle_demands = |inbox| shard.handle_first_demands(inbox, &self.deferred_demands, now);
+        let first_result = self.first_demands.map(handle_demands).transpose()?;
+        match self.later_messages {
+            Some(inbox) => shard.advance_block(&inbox, now),
+            None => Ok(first_result.expect("a task has the messages of at least one step")),
+        }
     }
 }
+
+const _: () = assert!(RoundId::DEFERRED_DEMAND_STEP.wrapping_add(1) == 0);
 
 impl Execution {
     pub fn new(
@@ -77,6 +106,7 @@ impl Execution {
             id,
             finished_block,
             stage: Stage::Idle,
+            inboxes: StepInboxes::default(),
             queued_blocks: BTreeMap::new(),
             first_ids: BTreeMap::new(),
             nonblocking_bytes: [None; 2],
@@ -113,8 +143,8 @@ impl Execution {
     }
 
     pub fn get_waiter(&self) -> Option<Waiter> {
-        let Stage::Waiting { step, since, .. } = self.stage else { return None };
-        let round = RoundId { block: self.get_next_block(), step };
+        let Stage::Waiting { since, .. } = self.stage else { return None };
+        let round = RoundId { block: self.get_next_block(), step: self.inboxes.awaited_step };
         (self.duty == Duty::Execute).then_some(Waiter { shard: self.id, round, since })
     }
 
@@ -182,23 +212,29 @@ impl Execution {
                 self.stage = Stage::Running;
                 return Some(work);
             }
-            if self.queued_blocks.contains_key(&block) {
-                let step = if self.may_have_deferrals { RoundId::DEFERRED_DEMAND_STEP } else { 0 };
-                self.stage = Stage::new_waiting(step, now);
+            let requests_settlement_round =
+                self.queued_blocks.get(&block)?.requests_settlement_round();
+            self.inboxes.awaited_step =
+                if self.may_have_deferrals { RoundId::DEFERRED_DEMAND_STEP } else { 0 };
+            if requests_settlement_round {
+                let (queued_block, shard) = (self.queued_blocks.remove(&block)?, Arc::clone(shard));
+                self.stage = Stage::Running;
+                return Some(Box::new(move || {
+                    let result =
+                        shard.stage_block(*queued_block).map(|it| StepResult::Sent(it, None));
+                    ReplicaEvent::Stepped(RoundId { block, step: 1 }, result)
+                }));
             }
+            self.stage = Stage::Waiting { step: 0, since: now };
         }
-        let (step, inbox, deferred_demands) = self.take_inbox(exchange, context)?;
+        let inboxes = self.take_inboxes(exchange, context)?;
         let queued_block = self.queued_blocks.remove(&block);
         let shard = Arc::clone(shard);
         self.stage = Stage::Running;
         Some(Box::new(move || {
-            let result = match queued_block {
-                Some(queued_block) => {
-                    shard.stage_block(*queued_block, inbox, &deferred_demands, now)
-                }
-                None => shard.advance_block(&inbox, now),
-            };
-            ReplicaEvent::Stepped(RoundId { block, step: step + 1 }, result)
+            let round = RoundId { block, step: inboxes.awaited_step };
+            let staging = queued_block.map(|it| shard.stage_block(*it)).transpose();
+            ReplicaEvent::Stepped(round, staging.and_then(|_| inboxes.run_steps(&shard, now)))
         }))
     }
 
@@ -230,28 +266,26 @@ impl Execution {
         })
     }
 
-    /// Returns the awaited step, its messages, and for step 0 the demands of deferred payments.
-    fn take_inbox(
+    /// Returns the messages of all steps that this shard has sent and not handled, once they have arrived.
+    fn take_inboxes(
         &mut self,
         exchange: &mut Exchange,
         context: &mut Context,
-    ) -> Option<(u8, Inbox, Inbox)> {
+    ) -> Option<StepInboxes> {
         let block = self.get_next_block();
-        let Stage::Waiting { step, since, deferred_demands } = &mut self.stage else { return None };
-        let mut take_messages = |step| {
-            let (inbox, byte_count) = exchange.take_inbox(self.id, RoundId { block, step })?;
+        let Stage::Waiting { step, since } = self.stage else { return None };
+        let awaited_step = step + 1;
+        while self.inboxes.awaited_step != awaited_step {
+            let round = RoundId { block, step: self.inboxes.awaited_step };
+            let (inbox, byte_count) = exchange.take_inbox(self.id, round)?;
             self.nonblocking_bytes[0] = self.nonblocking_bytes[0].map(|sum| sum + byte_count);
-            Some(inbox)
-        };
-        if *step == RoundId::DEFERRED_DEMAND_STEP {
-            *deferred_demands = take_messages(*step)?;
-            *step = 0;
+            self.inboxes.insert_inbox(inbox);
         }
-        let inbox = take_messages(*step)?;
         let round_count = context.feed.config.get_rules_version(block).get_pass_round_count();
-        context.counters.round_micros[usize::from(*step % round_count)] +=
-            (context.now - *since).as_micros() as u64;
-        Some((*step, inbox, std::mem::take(deferred_demands)))
+        context.counters.round_micros[usize::from(step % round_count)] +=
+            (context.now - since).as_micros() as u64;
+        let next_inboxes = StepInboxes { awaited_step, ..StepInboxes::default() };
+        Some(std::mem::replace(&mut self.inboxes, next_inboxes))
     }
 
     /// Returns work that applies about `byte_limit` bytes of logged blocks, if there are any.
@@ -292,7 +326,7 @@ impl Execution {
     }
 
     pub fn handle_messages_sent(&mut self, step: u8, now: MonotonicTime) {
-        self.stage = Stage::new_waiting(step, now);
+        self.stage = Stage::Waiting { step, since: now };
     }
 
     /// Returns the round to publish them in.
@@ -319,7 +353,7 @@ impl Execution {
 
     /// Records that no block is staged and no task runs. A block that was staged starts again.
     pub fn become_idle(&mut self) {
-        self.stage = Stage::Idle;
+        (self.stage, self.inboxes) = (Stage::Idle, StepInboxes::default());
         self.first_ids.retain(|block, _| self.queued_blocks.contains_key(block));
     }
 

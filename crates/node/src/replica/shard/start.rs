@@ -35,6 +35,10 @@ impl QueuedBlock {
     pub fn get_first_ids(&self) -> &Arc<IdSet> {
         self.started.get_first_ids()
     }
+
+    pub fn requests_settlement_round(&self) -> bool {
+        self.started.requests_settlement_round()
+    }
 }
 
 impl Shard {
@@ -78,23 +82,28 @@ impl Shard {
         Ok(Some((Box::new(QueuedBlock { started, layout, checked_block, rare_paths }), outbox)))
     }
 
-    /// Stages the next block, and handles its step 0.
+    /// Stages the next block, and returns its messages of the settlement round.
     pub fn stage_block(
         &self,
         QueuedBlock { started, layout, checked_block, .. }: QueuedBlock,
-        mut inbox: Inbox,
-        deferred_demands: &Inbox,
-        now: MonotonicTime,
-    ) -> Result<StepResult, ShardError> {
+    ) -> Result<Outbox, ShardError> {
         let mut state = self.lock_state();
         let (ids, previous_block) = (started.list_unresolved_ids(), state.ledger.get_block());
         let stored = self.store.find_operations_in_range(&ids, previous_block..=previous_block)?;
         let records =
             self.find_parent_records(&state.ledger, started.get_operations(), checked_block)?;
         let records = FamilyRecords::new(&records);
-        state.ledger.stage_block(started, &stored, &|it| records.find_parent_state(it));
         state.staged_layout = layout;
-        drop(state);
+        Ok(state.ledger.stage_block(started, &stored, &|it| records.find_parent_state(it)))
+    }
+
+    /// Handles step 0 of the staged block.
+    pub fn handle_first_demands(
+        &self,
+        mut inbox: Inbox,
+        deferred_demands: &Inbox,
+        now: MonotonicTime,
+    ) -> Result<StepResult, ShardError> {
         #[cfg(feature = "planted-bugs")]
         let deferred_demands = if is_planted(PlantedBug::GrantIgnoresDeferredDemands) {
             &Inbox::default()
