@@ -258,6 +258,10 @@ impl StagedBlock {
         Ok(outbox)
     }
 
+    pub fn is_round_skipped(&self) -> bool {
+        self.sweeps.is_round_skipped()
+    }
+
     /// Returns the dispositions if the last step decided payments. Undecided ones are `Deferred`.
     pub fn get_early_dispositions(
         &self,

@@ -290,6 +290,12 @@ impl ShardLedger {
         Some(collect_results(self.state.block + 1, &self.state.queue, &dispositions))
     }
 
+    /// Returns whether the messages of the last step are empty on all shards, each of which knows that.
+    /// They need no exchange, and the next step takes an empty inbox.
+    pub fn is_round_skipped(&self) -> bool {
+        self.staged_block.as_ref().is_some_and(StagedBlock::is_round_skipped)
+    }
+
     /// Drops the staged block, if any.
     pub fn abort_block(&mut self) {
         if let Some(staged_block) = self.staged_block.take() {

@@ -55,6 +55,8 @@ pub(crate) struct EarlyResults {
     pub resolved: Vec<(PaymentId, Outcome)>,
     /// For the next block, after the last possible grant round.
     pub deferred_demands: Option<Outbox>,
+    /// No shard sends or awaits messages for the next step.
+    pub is_round_skipped: bool,
 }
 
 /// Where a block's operations came from.

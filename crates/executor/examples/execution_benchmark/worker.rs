@@ -93,7 +93,7 @@ impl Worker<'_> {
         }
         for step in 0.. {
             sample.message_bytes[step] = outboxes.iter().map(Outbox::get_byte_count).sum();
-            sample.round_count += 1;
+            sample.round_count += usize::from(!self.ledgers[0].1.is_round_skipped());
             let inboxes = self.exchange_messages(std::mem::take(&mut outboxes), &mut sample);
             for (index, ((_, ledger), inbox)) in self.ledgers.iter_mut().zip(inboxes).enumerate() {
                 let mut duration = Duration::ZERO;

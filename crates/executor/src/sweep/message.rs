@@ -3,6 +3,9 @@
 use mergeledger_types::{AccountId, AssetId, RefusalReason};
 use serde::{Deserialize, Serialize};
 
+#[cfg(feature = "planted-bugs")]
+use crate::planted_bugs::{PlantedBug, is_planted};
+
 #[derive(Serialize, Deserialize)]
 pub enum DemandRecord {
     /// The source may gain from another pass, or has left a grant that another shard may gain from.
@@ -14,6 +17,20 @@ pub enum DemandRecord {
         amount: u64,
     },
     Demand(SweepDemand),
+    /// Only in the first pass. Those of one debit demand are in the order of their sweeps.
+    Run {
+        demand_index: u32,
+        run: SweepRun,
+    },
+}
+
+/// Consecutive sweeps of one debit demand with equal `to` and `keep`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SweepRun {
+    pub to: AccountId,
+    pub keep: u64,
+    /// Saturated, like that of a demand.
+    pub total: u64,
 }
 
 /// All sweeps of one shard for one account, asset and side.
@@ -27,10 +44,25 @@ pub struct SweepDemand {
     /// Saturated, which still exceeds or equals every allowance.
     pub total: u64,
     pub min_keep: u64,
+    pub sweep_count: u32,
 }
 
-/// With the index of its demand.
-pub type GrantRecord = (u32, Result<SweepGrant, RefusalReason>);
+#[derive(Serialize, Deserialize)]
+pub enum GrantRecord {
+    /// The owner cannot predict what the sweeps take of its grants. It tells every shard, and only in
+    /// the first pass.
+    NeedsUsedAmounts,
+    /// What the sweeps from the owner's accounts credit to `account`, unless any owner sends
+    /// `NeedsUsedAmounts`.
+    Credit {
+        account: AccountId,
+        amount: u64,
+    },
+    Grant {
+        demand_index: u32,
+        grant: Result<SweepGrant, RefusalReason>,
+    },
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SweepGrant {
@@ -43,4 +75,25 @@ pub struct SweepGrant {
     pub preceding_amount: u64,
     /// The sum of this pass's grants to all other shards, unless none of them has a demand.
     pub other_amount: Option<u64>,
+}
+
+impl SweepGrant {
+    /// Returns what a sweep with `keep` can take of this debit grant, up to `max_amount`.
+    pub fn compute_funds(&self, keep: u64, max_amount: u64) -> u64 {
+        #[cfg(feature = "planted-bugs")]
+        let keep = if is_planted(PlantedBug::SweepIgnoresKeep) { 0 } else { keep };
+        // The shards of higher priority may use their whole grants.
+        let min_balance = self.balance.saturating_sub(self.preceding_amount);
+        max_amount.min(self.amount).min(min_balance.saturating_sub(keep))
+    }
+
+    pub fn subtract_debit(&mut self, amount: u64) {
+        self.balance -= amount;
+        self.subtract_credit(amount);
+    }
+
+    pub fn subtract_credit(&mut self, amount: u64) {
+        self.amount -= amount;
+        self.unused_allowance -= amount;
+    }
 }

@@ -6,14 +6,16 @@
 //! | Round | Sender | Content |
 //! | --- | --- | --- |
 //! | demand | requester | the used part of each previous grant; one demand per key. Those of the first pass are a prefix of the messages of step 1. |
-//! | grant | owner | a grant or a refusal for each demand |
+//! | grant | owner | a grant or a refusal for each demand; in the first pass, the [predicted](prediction) credits |
 //!
 //! A sweep takes what both of its grants allow, and demands again until it has reached `max_amount`,
 //! or `keep` or a limit leaves nothing. The passes end with a demand round in which no shard needs
-//! another, so the sweeps of one source take one pass if each uses its grant. A block without sweeps has no pass. See `journal/sweeps.md`.
+//! another, so the sweeps of one source take one pass if each uses its grant. Every shard skips that round if all owners
+//! have predicted its content. A block without sweeps has no pass. See `journal/sweeps.md`.
 
 mod message;
 mod owner;
+mod prediction;
 mod requester;
 
 use std::borrow::Cow;
@@ -21,6 +23,7 @@ use std::borrow::Cow;
 use mergeledger_protocol::DecodeError;
 use mergeledger_types::{ShardCount, Sweep};
 
+use self::message::GrantRecord;
 use self::owner::SweepOwner;
 use self::requester::SweepRequester;
 use crate::inbox::Inbox;
@@ -56,6 +59,8 @@ enum Phase {
     Grants {
         pass: u8,
     },
+    /// The sweeps are decided, and all messages of the last step are empty.
+    Predicted,
 }
 
 impl Sweeps {
@@ -69,7 +74,11 @@ impl Sweeps {
     }
 
     pub fn follows_grants(&self) -> bool {
-        matches!(self.phase, Phase::Demands { .. })
+        matches!(self.phase, Phase::Demands { .. } | Phase::Predicted)
+    }
+
+    pub fn is_round_skipped(&self) -> bool {
+        self.phase == Phase::Predicted
     }
 
     /// Returns the sorted `dispositions`, in which each unfinished sweep is `Deferred`.
@@ -98,7 +107,7 @@ impl Sweeps {
         if step != FIRST_DEMAND_STEP || self.requester.is_finished() {
             return outbox;
         }
-        let demands = self.requester.encode_demands(shard_count);
+        let demands = self.requester.encode_demands(0, shard_count);
         outbox.attach_prefixes(PREFIX_MARKER, &demands, shard_count)
     }
 
@@ -119,7 +128,7 @@ impl Sweeps {
     /// messages of the next step, or `None` at the end of the block.
     pub fn advance_step(&mut self, input: StepInput) -> Result<Option<Outbox>, DecodeError> {
         let StepInput { options, inbox, table, worklist, dispositions, owner, .. } = input;
-        let finish_sweep = |index, disposition| {
+        let mut finish_sweep = |index, disposition| {
             dispositions.push((worklist.get_queue_length() + index, disposition))
         };
         let (pass, inbox) = match self.phase {
@@ -129,13 +138,37 @@ impl Sweeps {
             Phase::Payments => (0, &self.first_demands),
             Phase::Demands { pass } => (pass, inbox),
             Phase::Grants { pass } => {
-                self.requester.handle_grants(inbox, pass, finish_sweep)?;
-                self.phase = Phase::Demands { pass: pass + 1 };
-                return Ok(Some(self.requester.encode_demands(options.shard_count)));
+                let (mut grants, mut credits, mut is_predicted) =
+                    (Vec::new(), Vec::new(), pass == 0);
+                inbox.visit_records(|_, record| {
+                    match record {
+                        GrantRecord::NeedsUsedAmounts => is_predicted = false,
+                        GrantRecord::Credit { account, amount } => credits.push((account, amount)),
+                        GrantRecord::Grant { demand_index, grant } => {
+                            grants.push((demand_index, grant))
+                        }
+                    }
+                    Ok(())
+                })?;
+                let has_used_all_debit_grants =
+                    self.requester.handle_grants(grants, pass, &mut finish_sweep)?;
+                if !is_predicted {
+                    self.phase = Phase::Demands { pass: pass + 1 };
+                    return Ok(Some(self.requester.encode_demands(pass + 1, options.shard_count)));
+                } else if !has_used_all_debit_grants {
+                    return Err(DecodeError::Malformed("sweeps leave part of a predicted grant"));
+                }
+                self.phase = Phase::Predicted;
+                self.owner.apply_prediction(credits, owner)?;
+                return self
+                    .requester
+                    .finish_sweeps(finish_sweep)
+                    .map(|()| Some(Outbox::default()));
             }
+            Phase::Predicted => return Ok(None),
         };
         self.phase = Phase::Grants { pass };
-        match self.owner.handle_demands(inbox, pass, owner, table)? {
+        match self.owner.handle_demands(inbox, pass, options.shard_count, owner, table)? {
             Some(_) if pass == MAX_SWEEP_PASS_COUNT => {
                 Err(DecodeError::from_value("requested sweep pass", pass, 0..MAX_SWEEP_PASS_COUNT))
             }

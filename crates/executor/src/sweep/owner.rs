@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{RefusalReason, ShardId};
+use mergeledger_types::{AccountId, RefusalReason, ShardCount, ShardId};
 
 use super::message::{DemandRecord, GrantRecord, SweepDemand, SweepGrant};
+use super::prediction::Prediction;
 use crate::delta::{Limit, Side};
 use crate::inbox::Inbox;
 use crate::owner::Owner;
@@ -23,6 +24,8 @@ type Target = (usize, Side);
 pub struct SweepOwner {
     /// The amounts of the last pass's grants, by source and demand index.
     open_grants: BTreeMap<(ShardId, u32), (Target, u64)>,
+    /// The usage index of each account with credit grants of the first pass, and their sum.
+    credit_grants: BTreeMap<AccountId, (usize, u64)>,
 }
 
 impl SweepOwner {
@@ -31,10 +34,12 @@ impl SweepOwner {
         &mut self,
         inbox: &Inbox,
         pass: u8,
+        shard_count: ShardCount,
         owner: &mut Owner,
         table: &mut AccountTable,
     ) -> Result<Option<Vec<(ShardId, GrantRecord)>>, DecodeError> {
-        let (mut records, mut needs_pass) = (Vec::new(), false);
+        let (mut grants, mut needs_pass, mut prediction) =
+            (Vec::new(), false, Prediction::default());
         let mut demands = BTreeMap::<Target, Vec<(ShardId, SweepDemand)>>::new();
         let mut open_grants = std::mem::take(&mut self.open_grants);
         let order = owner.get_shard_order(ShardSequence::Interleaved);
@@ -49,20 +54,24 @@ impl SweepOwner {
                 }
                 DemandRecord::Demand(demand) => match find_target(&demand, owner, table) {
                     Ok(target) => demands.entry(target).or_default().push((source, demand)),
-                    Err(reason) => records.push((source, (demand.demand_index, Err(reason)))),
+                    Err(reason) => grants.push((source, demand, Err(reason))),
                 },
+                DemandRecord::Run { demand_index, run } => {
+                    prediction.add_run(source, demand_index, run)
+                }
             }
             Ok(())
         })?;
         if !needs_pass {
             return Ok(None);
         }
-        for (target @ (_, side), demands) in demands {
+        for (target @ (usage_index, side), demands) in demands {
             let mut grant = compute_unused_allowance(target, owner, table)?;
             // A first demand is unbounded, so the first in order would get a destination's whole allowance.
             let share = grant.unused_allowance / if pass == 0 { demands.len() as u64 } else { 1 };
-            let (first_record, is_shared) = (records.len(), demands.len() > 1);
-            for (source, SweepDemand { demand_index, total, min_keep, .. }) in demands {
+            let (first_index, account, is_shared) =
+                (grants.len(), demands[0].1.account, demands.len() > 1);
+            for (source, demand @ SweepDemand { demand_index, total, min_keep, .. }) in demands {
                 grant.preceding_amount += grant.amount;
                 let max_amount = match side {
                     Side::Debit => {
@@ -73,14 +82,53 @@ impl SweepOwner {
                 grant.amount =
                     total.min(max_amount).min(grant.unused_allowance - grant.preceding_amount);
                 self.open_grants.insert((source, demand_index), (target, grant.amount));
-                records.push((source, (demand_index, Ok(grant))));
+                grants.push((source, demand, Ok(grant)));
             }
             let granted_amount = grant.preceding_amount + grant.amount;
-            for grant in records[first_record..].iter_mut().flat_map(|(_, record)| &mut record.1) {
+            for grant in grants[first_index..].iter_mut().flat_map(|entry| &mut entry.2) {
                 grant.other_amount = is_shared.then_some(granted_amount - grant.amount);
             }
+            if pass == 0 && side == Side::Credit {
+                self.credit_grants.insert(account, (usage_index, granted_amount));
+            }
         }
+        let mut records = Vec::new();
+        if pass == 0 {
+            for (source, demand, grant) in &grants {
+                match grant {
+                    Ok(grant) => prediction.add_grant(*source, demand, *grant),
+                    Err(_) => prediction.add_refusal(demand),
+                }
+            }
+            records = prediction.into_records(shard_count);
+        }
+        records.extend(grants.into_iter().map(
+            |(source, SweepDemand { demand_index, .. }, grant)| {
+                (source, GrantRecord::Grant { demand_index, grant })
+            },
+        ));
         Ok(Some(records))
+    }
+
+    /// Ends the first pass, whose amounts every owner has predicted. Records the whole of each debit
+    /// grant and the `credits` of all shards in `owner`.
+    pub fn apply_prediction(
+        &mut self,
+        credits: Vec<(AccountId, u64)>,
+        owner: &mut Owner,
+    ) -> Result<(), DecodeError> {
+        const EXCESS: DecodeError = DecodeError::Malformed("swept credits exceed their grants");
+        for ((usage_index, side), amount) in std::mem::take(&mut self.open_grants).into_values() {
+            if side == Side::Debit && amount > 0 {
+                owner.add_swept_amount(usage_index, side, amount);
+            }
+        }
+        for (account, amount) in credits {
+            let (usage_index, remainder) = self.credit_grants.get_mut(&account).ok_or(EXCESS)?;
+            *remainder = remainder.checked_sub(amount).ok_or(EXCESS)?;
+            owner.add_swept_amount(*usage_index, Side::Credit, amount);
+        }
+        Ok(())
     }
 }
 

@@ -6,13 +6,15 @@ use mergeledger_protocol::DecodeError;
 use mergeledger_types::{MAX_AMOUNT, Refusal, RefusalReason, ShardCount, Sweep};
 
 use super::MAX_SWEEP_PASS_COUNT;
-use super::message::{DemandRecord, GrantRecord, SweepDemand, SweepGrant};
+use super::message::{DemandRecord, SweepDemand, SweepGrant, SweepRun};
 use crate::delta::{Key, Side, split_leg};
-use crate::inbox::Inbox;
 use crate::message::{MessagesBuilder, Outbox};
 #[cfg(feature = "planted-bugs")]
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::worklist::Disposition;
+
+/// Bounds an owner's work per demand. It cannot predict the sweeps of a demand with more runs.
+const MAX_RUN_COUNT: usize = 8;
 
 #[derive(Default)]
 pub struct SweepRequester {
@@ -76,8 +78,8 @@ impl SweepRequester {
         Ok(())
     }
 
-    /// Returns the messages of a demand round.
-    pub fn encode_demands(&mut self, shard_count: ShardCount) -> Outbox {
+    /// Returns the messages of the demand round of `pass`.
+    pub fn encode_demands(&mut self, pass: u8, shard_count: ShardCount) -> Outbox {
         let mut builder = MessagesBuilder::default();
         let get_owner = |demand: &SweepDemand| shard_count.get_account_shard(demand.account);
         for (demand, &amount) in self.demands.iter().zip(&self.used_amounts).filter(|it| *it.1 > 0)
@@ -88,6 +90,12 @@ impl SweepRequester {
         self.combine_demands();
         for &demand in &self.demands {
             builder.push_record(get_owner(&demand), &DemandRecord::Demand(demand));
+        }
+        let runs = if pass == 0 { self.collect_runs() } else { Vec::new() };
+        for (demand @ &SweepDemand { demand_index, .. }, runs) in self.demands.iter().zip(runs) {
+            for run in runs.into_iter().take(MAX_RUN_COUNT) {
+                builder.push_record(get_owner(demand), &DemandRecord::Run { demand_index, run });
+            }
         }
         for shard in shard_count.iter_shards().filter(|_| self.needs_pass) {
             builder.push_record(shard, &DemandRecord::NeedsPass);
@@ -112,24 +120,43 @@ impl SweepRequester {
                         is_credit,
                         total,
                         min_keep,
+                        sweep_count: 0,
                     });
                 }
                 let demand = &mut demands[index];
                 demand.total = demand.total.saturating_add(sweep.remainder);
                 demand.min_keep = demand.min_keep.min(sweep.keep);
+                demand.sweep_count += 1;
                 index
             });
         }
     }
 
+    /// Returns the runs by demand index.
+    fn collect_runs(&self) -> Vec<Vec<SweepRun>> {
+        let mut runs = vec![Vec::<SweepRun>::new(); self.demands.len()];
+        for &UnfinishedSweep { keys, demand_indices, keep, remainder, .. } in &self.unfinished {
+            let runs = &mut runs[demand_indices[Side::Debit as usize]];
+            let to = keys[Side::Credit as usize].account;
+            match runs.last_mut() {
+                Some(run) if (run.to, run.keep) == (to, keep) => {
+                    run.total = run.total.saturating_add(remainder)
+                }
+                _ => runs.push(SweepRun { to, keep, total: remainder }),
+            }
+        }
+        runs
+    }
+
     /// Calls `finish_sweep` with the index and the disposition of each sweep that needs no more passes.
+    /// Returns whether the sweeps have taken the whole of each debit grant.
     pub fn handle_grants(
         &mut self,
-        inbox: &Inbox,
+        grants: Vec<(u32, Result<SweepGrant, RefusalReason>)>,
         pass: u8,
         mut finish_sweep: impl FnMut(u32, Disposition),
-    ) -> Result<(), DecodeError> {
-        let mut grants = self.decode_grants(inbox, pass)?;
+    ) -> Result<bool, DecodeError> {
+        let mut grants = self.sort_grants(grants, pass)?;
         self.used_amounts = vec![0; grants.len()];
         for sweep in &mut self.unfinished {
             let Ok(grants) = sweep.select_grants(&mut grants) else { continue };
@@ -139,11 +166,10 @@ impl SweepRequester {
         let is_last_pass = pass + 1 == MAX_SWEEP_PASS_COUNT;
         #[cfg(feature = "planted-bugs")]
         let is_last_pass = is_last_pass || is_planted(PlantedBug::ShortSweepGrantIsFinal);
-        let has_shared_remainder = |(demand, grant): (&SweepDemand, &Result<SweepGrant, _>)| {
-            !demand.is_credit && grant.is_ok_and(|it| it.amount > 0 && it.other_amount.is_some())
-        };
-        self.needs_pass =
-            !is_last_pass && self.demands.iter().zip(&grants).any(has_shared_remainder);
+        let debit_grants = self.demands.iter().zip(&grants).filter(|it| !it.0.is_credit);
+        let mut remainders = debit_grants.flat_map(|it| it.1).filter(|grant| grant.amount > 0);
+        let has_used_all_debit_grants = remainders.clone().next().is_none();
+        self.needs_pass = !is_last_pass && remainders.any(|grant| grant.other_amount.is_some());
         self.unfinished.retain_mut(|sweep| {
             let disposition = match sweep.select_grants(&mut grants) {
                 Ok([debit, credit]) => {
@@ -163,21 +189,24 @@ impl SweepRequester {
             finish_sweep(sweep.index, disposition);
             false
         });
-        Ok(())
+        Ok(has_used_all_debit_grants)
     }
 
     /// Returns the grants by demand index.
-    fn decode_grants(&self, inbox: &Inbox, pass: u8) -> Result<Box<Grants>, DecodeError> {
+    fn sort_grants(
+        &self,
+        records: Vec<(u32, Result<SweepGrant, RefusalReason>)>,
+        pass: u8,
+    ) -> Result<Box<Grants>, DecodeError> {
         const MISMATCH: DecodeError =
             DecodeError::Malformed("sweep grants do not match the demands");
         let mut grants = vec![None; self.demands.len()];
-        inbox.visit_records(|_, (demand_index, grant): GrantRecord| {
+        for (demand_index, grant) in records {
             // A sweep that has taken an amount cannot be refused.
             let is_valid = grant.map_or(pass == 0, |grant| grant.amount <= grant.unused_allowance);
             *grants.get_mut(demand_index as usize).filter(|_| is_valid).ok_or(MISMATCH)? =
                 Some(grant);
-            Ok(())
-        })?;
+        }
         grants.into_iter().collect::<Option<_>>().ok_or(MISMATCH)
     }
 }
@@ -201,21 +230,12 @@ impl UnfinishedSweep {
 
     /// Subtracts what the sweep can take from both grants, and returns it.
     fn take_amount(&mut self, [debit, credit]: [&mut SweepGrant; 2], pass: u8) -> u64 {
-        #[cfg(feature = "planted-bugs")]
-        if is_planted(PlantedBug::SweepIgnoresKeep) {
-            self.keep = 0;
-        }
-        // The shards of higher priority may use their whole grants.
-        let min_balance = debit.balance.saturating_sub(debit.preceding_amount);
-        let funds = self.remainder.min(debit.amount).min(min_balance.saturating_sub(self.keep));
+        let funds = debit.compute_funds(self.keep, self.remainder);
         // The equal shares of the first pass would give each of many sweeps a fraction of its funds.
         let is_share = pass == 0 && credit.amount < credit.unused_allowance;
         let amount = if is_share && credit.amount < funds { 0 } else { funds.min(credit.amount) };
-        debit.balance -= amount;
-        for grant in [debit, credit] {
-            grant.amount -= amount;
-            grant.unused_allowance -= amount;
-        }
+        debit.subtract_debit(amount);
+        credit.subtract_credit(amount);
         self.remainder -= amount;
         self.swept_amount += amount;
         amount

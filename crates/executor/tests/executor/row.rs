@@ -54,6 +54,8 @@ pub struct BlockReport {
     pub finished: Vec<FinishedBlock>,
     /// By step and source shard.
     pub outboxes: Vec<Vec<Outbox>>,
+    /// The steps of `outboxes` that nodes exchange.
+    pub round_count: usize,
 }
 
 pub fn collect_inbox(outboxes: &[Outbox], destination: usize) -> Inbox {
@@ -197,7 +199,9 @@ impl Row {
         let mut outboxes: Vec<Vec<Outbox>> = vec![first_outboxes.collect()];
         drop(records);
         let (mut finished, mut early_results) = (Vec::new(), Vec::new());
+        let mut round_count = 0;
         while finished.is_empty() {
+            round_count += usize::from(!self.is_round_skipped(outboxes.last().unwrap()));
             let mut next_outboxes = Vec::new();
             for (shard, ledger) in self.ledgers.iter_mut().enumerate() {
                 match ledger.advance_block(&collect_inbox(outboxes.last().unwrap(), shard)).unwrap()
@@ -218,7 +222,22 @@ impl Row {
             assert_results_are_final(results, &finished[shard]);
         }
         finished.iter().for_each(|block| self.record_history(&block.decided));
-        BlockReport { results: self.collect_results(operations, &finished), finished, outboxes }
+        BlockReport {
+            results: self.collect_results(operations, &finished),
+            finished,
+            outboxes,
+            round_count,
+        }
+    }
+
+    /// Asserts that the shards agree, and that a skipped round has no message.
+    fn is_round_skipped(&self, outboxes: &[Outbox]) -> bool {
+        let is_skipped = self.ledgers[0].is_round_skipped();
+        for (ledger, outbox) in self.ledgers.iter().zip(outboxes) {
+            assert_eq!(ledger.is_round_skipped(), is_skipped);
+            assert!(!is_skipped || outbox.get_byte_count() == 0);
+        }
+        is_skipped
     }
 
     fn record_history(&mut self, decided: &DecidedBlock) {

@@ -98,6 +98,36 @@ fn concurrent_sweeps_move_the_whole_balance_once_in_one_pass() {
 }
 
 #[test]
+fn sweeps_take_one_round_unless_an_owner_cannot_predict_them() {
+    const LARGE_AMOUNT: u64 = (1 << 46) + 1;
+    let create_sweep = |from, to| build_sweep(from, to, 0, None);
+    let cases = [
+        (vec![create_sweep(0, 1); 50], 1, [0, 110, 0]),
+        (vec![create_sweep(0, 1), create_sweep(1, 2), create_sweep(9, 2)], 1, [0, 100, 10]),
+        ([1, 2, 1].map(|to| build_sweep(0, to, 20 * to, Some(25))).to_vec(), 1, [25, 60, 25]),
+        (vec![build_sweep(0, 3, 0, Some(5))], 1, [95, 10, 0]),
+        // A limited destination, a missing one, a grant that stays partly unused, and a large one.
+        (vec![create_sweep(0, 3)], 2, [95, 10, 0]),
+        (vec![create_sweep(0, 9)], 2, [100, 10, 0]),
+        (vec![build_sweep(0, 1, 0, Some(1)), build_sweep(0, 2, 50, None)], 2, [50, 11, 49]),
+        (vec![create_sweep(4, 2)], 2, [100, 10, LARGE_AMOUNT as i64]),
+        // The owner gets only the first eight runs.
+        (
+            [1, 2].repeat(5).into_iter().map(|to| build_sweep(0, to, 0, Some(1))).collect(),
+            2,
+            [90, 15, 5],
+        ),
+    ];
+    for (bodies, round_count, balances) in cases {
+        let mut row = Row::with_balances(16, &[100, 10, 0, 0, LARGE_AMOUNT]);
+        row.commit_bodies([build_update(3, |patch| patch.ceiling = Some(5))]);
+        let operations = Vec::from_iter(bodies.into_iter().map(|body| row.assign_id(body, 1)));
+        let actual = (row.execute_block(&operations).round_count - 3, &row.get_balances()[..3]);
+        assert_eq!(actual, (round_count, &balances[..]), "{operations:?}");
+    }
+}
+
+#[test]
 fn sweep_takes_what_a_refused_or_limited_sweep_leaves() {
     for shard_count in [1, 16, 60] {
         let mut row = Row::with_balances(shard_count, &[100, 0, 0]);

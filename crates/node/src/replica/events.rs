@@ -116,6 +116,10 @@ impl Replica {
                 let mut outboxes = vec![(round, outbox)];
                 if let Some(early) = early_results {
                     self.streams.answer_early(round, early.entries, early.resolved, context);
+                    if early.is_round_skipped {
+                        open.execution.skip_round();
+                        outboxes.clear();
+                    }
                     outboxes.extend(early.deferred_demands.map(|outbox| {
                         (open.execution.handle_deferred_demands(round.block + 1), outbox)
                     }));

@@ -329,6 +329,11 @@ impl Execution {
         self.stage = Stage::Waiting { step, since: now };
     }
 
+    /// Follows [`Self::handle_messages_sent`], for a step whose messages are empty on all shards.
+    pub fn skip_round(&mut self) {
+        self.inboxes.insert_inbox(Inbox::default());
+    }
+
     /// Returns the round to publish them in.
     pub fn handle_deferred_demands(&mut self, block: BlockNumber) -> RoundId {
         self.deferred_demand_block = block;

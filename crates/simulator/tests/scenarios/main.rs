@@ -36,6 +36,7 @@ mod reads;
 mod regions;
 mod relay;
 mod retention;
+mod rounds;
 mod routes;
 mod scrub;
 mod scrub_rate;

@@ -131,6 +131,7 @@ impl Shard {
                         entries: state.staged_layout.divide_results(&results.exceptions, &[]),
                         resolved: results.resolved,
                         deferred_demands,
+                        is_round_skipped: state.ledger.is_round_skipped(),
                     })
                 };
                 StepResult::Sent(outbox, results.map(divide_results))
