@@ -38,7 +38,7 @@ pub struct Round {
     pub send_micros: u64,
     /// When the median node began the next round, or finished the block.
     pub end_micros: u64,
-    /// The nodes that sent the round only after `end_micros`.
+    /// The nodes that sent the round only after `end_micros`, and round 0 only after the end of round 1.
     pub bypassed_nodes: Vec<NodeId>,
 }
 
@@ -106,10 +106,13 @@ fn create_round(samples: &[Sample], step: usize, finish_micros: u64) -> Option<R
         })
     };
     let median_send_micros = find_percentile(iter_jobs(step), 50)?.0;
-    let next_start_times = iter_jobs(step + 1).map(|(_, start_time, _)| start_time);
-    let end_micros =
-        find_percentile(next_start_times, 50).unwrap_or(finish_micros).max(median_send_micros);
-    let is_bypassed = |job: &(u64, u64, NodeId)| job.0 > end_micros + ALIGNMENT_ERROR_MICROS;
+    let find_end = |step: usize| {
+        let next_start_times = iter_jobs(step + 1).map(|(_, start_time, _)| start_time);
+        find_percentile(next_start_times, 50).unwrap_or(finish_micros).max(median_send_micros)
+    };
+    // A settlement round is step 1, and begins before step 0 is complete.
+    let (end_micros, deadline_micros) = (find_end(step), find_end(step.max(1)));
+    let is_bypassed = |job: &(u64, u64, NodeId)| job.0 > deadline_micros + ALIGNMENT_ERROR_MICROS;
     let (send_micros, start_micros, awaited_node) =
         iter_jobs(step).filter(|job| !is_bypassed(job)).max()?;
     Some(Round {
@@ -169,5 +172,16 @@ mod tests {
         };
         let rounds: Vec<_> = timeline.rounds.iter().map(describe).collect();
         assert_eq!(rounds, [(2, [50, 60, 62]), (3, [62, 90, 95])]);
+    }
+
+    #[test]
+    fn late_sender_of_round_0_is_awaited_although_the_settlement_round_has_begun() {
+        let timelines = create_timelines(&[
+            create_trace(1, 0, [(0, 10), (10, 12)], 50),
+            create_trace(2, 0, [(0, 10), (10, 12)], 50),
+            create_trace(3, 0, [(0, 40), (40, 45)], 50),
+        ]);
+        let round = &timelines[0].rounds[0];
+        assert_eq!((round.awaited_node, &round.bypassed_nodes[..]), (NodeId(3), &[][..]));
     }
 }
