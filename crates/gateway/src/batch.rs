@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use mergeledger_client::SubmitResult;
-use mergeledger_schema::request::{Envelope, ValidOperation};
-use mergeledger_schema::response::ResultResponse;
+use mergeledger_schema::request::{BatchScanner, Envelope, ValidOperation};
+use mergeledger_schema::response::{JsonValue, ResultResponse};
 use mergeledger_schema::{FieldError, OperationId};
 use mergeledger_types::{Body, Operation, OperationTable, PaymentId, Scope};
 use utoipa::ToSchema;
 
 use crate::authentication::create_denial_problem;
-use crate::batch_body::{BatchRequest, parse_request};
+use crate::batch_body::{BatchRequest, check_request, create_syntax_problem};
 use crate::body::RequestText;
 use crate::body_budget::{MemoryPermit, PoolKind};
-use crate::limits::{BODY_TIMEOUT, MAX_SINGLE_BODY_BYTES};
+use crate::limits::{BODY_TIMEOUT, MAX_BATCH_OPERATION_COUNT, MAX_SINGLE_BODY_BYTES};
 use crate::openapi::WriteProblems;
 use crate::page_budget::create_json_response;
 use crate::problem::Problem;
@@ -33,6 +33,8 @@ const EXTRA_LEG_BYTES: usize = 64;
 /// What a settlement adds, with its longer body and result.
 const SETTLEMENT_BYTES: usize = 512;
 
+/// A transfer with one leg and a UUID.
+const TYPICAL_OPERATION_BYTES: usize = 128;
 /// A commit with a UUID.
 const TYPICAL_RESULT_BYTES: usize = 88;
 
@@ -60,7 +62,7 @@ pub(crate) async fn submit_operations(mut request: ApiRequest) -> Result<Respons
     let caller = Arc::clone(&request.caller);
     let convert_text = move || {
         let mut memory = BatchMemory { permit: &mut memory_permit, body_bytes: text.len() };
-        let batch = parse_operations(&parse_request(&text)?, caller.get_scope(), &mut memory);
+        let batch = parse_request(&text, caller.get_scope(), &mut memory);
         batch.map(|batch| (batch, memory_permit))
     };
     let ((operations, mut entries), mut permit) = run_conversion(is_large, convert_text).await?;
@@ -117,17 +119,35 @@ impl BatchMemory<'_> {
     }
 }
 
-fn parse_operations(
-    request: &BatchRequest<'_>,
+/// An error of the whole body takes precedence over an operation's.
+fn parse_request(
+    json: &str,
     scope: &Scope,
     memory: &mut BatchMemory,
 ) -> Result<(OperationTable, Vec<Entry>), Problem> {
-    memory.reserve_bytes(request.operations.len() * OPERATION_BYTES)?;
+    parse_operations(json, scope, memory).map_err(|problem| match problem.get_code() {
+        "overloaded" => problem,
+        _ => check_request(json).err().unwrap_or(problem),
+    })
+}
+
+fn parse_operations(
+    json: &str,
+    scope: &Scope,
+    memory: &mut BatchMemory,
+) -> Result<(OperationTable, Vec<Entry>), Problem> {
+    let mut scanner = BatchScanner::new(json).map_err(create_syntax_problem)?;
+    let estimated_count = (json.len() / TYPICAL_OPERATION_BYTES).min(MAX_BATCH_OPERATION_COUNT);
     let mut operations = OperationTable::default();
-    operations.reserve_rows(request.operations.len());
-    let mut entries = Vec::with_capacity(request.operations.len());
-    for (index, json) in request.operations.iter().enumerate() {
-        entries.push(match parse_operation(json.get()) {
+    operations.reserve_rows(estimated_count);
+    let mut entries = Vec::with_capacity(estimated_count);
+    while let Some(element) = scanner.read_operation().map_err(create_syntax_problem)? {
+        let index = entries.len();
+        if index == MAX_BATCH_OPERATION_COUNT {
+            return Err(Problem::from_exceeded_limit(MAX_BATCH_OPERATION_COUNT, "operations"));
+        }
+        memory.reserve_bytes(OPERATION_BYTES)?;
+        entries.push(match element.map(convert_operation).or_else(parse_operation) {
             Ok((entry, operation)) => {
                 scope.check_caller_operation(&operation).map_err(|denial| {
                     create_denial_problem(&format!("operations[{index}]"), denial)
@@ -148,13 +168,21 @@ fn parse_operations(
             }
             Err(result) => {
                 let mut result_json = Vec::new();
-                write_result(&mut result_json, &result);
+                result.append_json(&mut result_json);
                 memory.reserve_bytes(result_json.len())?;
                 Entry::Invalid { result_json: result_json.as_slice().into() }
             }
         });
     }
     Ok((operations, entries))
+}
+
+fn convert_operation(ValidOperation { id_text, operation }: ValidOperation) -> (Entry, Operation) {
+    let entry = match operation.body {
+        Body::Settlement(_) => Entry::Settlement { key: id_text.to_owned(), id: operation.id },
+        _ => Entry::Submitted { id: id_text.to_owned() },
+    };
+    (entry, operation)
 }
 
 /// The result of an invalid operation also has the caller's ID or key, if there is one.
@@ -166,13 +194,6 @@ fn parse_operation(json: &str) -> Result<(Entry, Operation), Box<ResultResponse>
             json.len()
         );
         return Err(ResultResponse::from_error(None, FieldError::new(".", message)).into());
-    }
-    if let Some(ValidOperation { id_text, operation }) = ValidOperation::parse_json(json) {
-        let entry = match operation.body {
-            Body::Settlement(_) => Entry::Settlement { key: id_text.to_owned(), id: operation.id },
-            _ => Entry::Submitted { id: id_text.to_owned() },
-        };
-        return Ok((entry, operation));
     }
     let envelope =
         Envelope::parse_json(json).map_err(|error| ResultResponse::from_error(None, error))?;
@@ -201,21 +222,17 @@ fn format_results(entries: Vec<Entry>, results: &[SubmitResult]) -> Vec<u8> {
         match entry {
             Entry::Submitted { id } => {
                 let result = results.next().expect("each operation has a result");
-                write_result(&mut json, &ResultResponse::new(Some(id), result));
+                ResultResponse::new(Some(id), result).append_json(&mut json);
             }
             Entry::Settlement { key, id } => {
                 let result = results.next().expect("each operation has a result");
-                write_result(&mut json, &ResultResponse::from_settlement(key, id, result));
+                ResultResponse::from_settlement(key, id, result).append_json(&mut json);
             }
             Entry::Invalid { result_json } => json.extend_from_slice(&result_json),
         }
     }
     json.extend_from_slice(b"]}");
     json
-}
-
-fn write_result(json: &mut Vec<u8>, result: &ResultResponse) {
-    serde_json::to_writer(json, result).expect("a result has string keys");
 }
 
 #[cfg(test)]
@@ -227,7 +244,7 @@ mod tests {
 
     use super::*;
     use crate::body_budget::BodyBudgets;
-    use crate::limits::{MAX_BATCH_OPERATION_COUNT, MAX_PENDING_BATCH_BYTES};
+    use crate::limits::MAX_PENDING_BATCH_BYTES;
 
     fn create_permit() -> MemoryPermit {
         BodyBudgets::default().create_token_budget([0; 32]).create_permit(PoolKind::Batch)
@@ -235,7 +252,7 @@ mod tests {
 
     fn parse_batch(json: &str, role: Role) -> Result<(OperationTable, Vec<Entry>), Problem> {
         let mut memory = BatchMemory { permit: &mut create_permit(), body_bytes: 0 };
-        parse_operations(&parse_request(json)?, &role.into(), &mut memory)
+        parse_request(json, &role.into(), &mut memory)
     }
 
     fn get_rejection_status(json: &str, role: Role) -> Option<StatusCode> {
@@ -259,6 +276,22 @@ mod tests {
             .map(|result| (result["id"].as_str(), result["status"] == "invalid"))
             .collect();
         assert_eq!(actual, [(None, true), (Some("a"), false), (Some("b"), true)]);
+    }
+
+    #[test]
+    fn scanner_and_serde_json_accept_the_same_bodies() {
+        let body = r#" {"\u006fperations" : [ {"id":"a","type":"hold","from":1,"amount":2,"asset":1,
+            "expires_in_seconds":9}, -1.5 ,"é",[{}],{"key":"b","type":"void","hold_id":"a"} ] } "#;
+        assert_eq!(parse_batch(body, Role::Admin).unwrap().0.len(), 2);
+        let ends = body.char_indices().flat_map(|(at, it)| [(at, at), (at, at + it.len_utf8())]);
+        for (start, end) in ends {
+            for change in ["", " ", "\x0c", ",", ":", "\"", "\\", "[", "]", "{", "}", "0", "e"] {
+                let json = [&body[..start], change, &body[end..]].concat();
+                let expected = serde_json::from_str::<BatchRequest>(&json).ok();
+                let actual = parse_batch(&json, Role::Admin).ok().map(|batch| batch.1.len());
+                assert_eq!(actual, expected.map(|it| it.operations.len()), "{json}");
+            }
+        }
     }
 
     #[test]
@@ -293,8 +326,7 @@ mod tests {
                 (json!({"operations": [operation]}).to_string(), create_permit());
             permit.reserve_bytes(MAX_PENDING_BATCH_BYTES / 8 * 7 - 2 * OPERATION_BYTES).unwrap();
             let mut memory = BatchMemory { permit: &mut permit, body_bytes: 0 };
-            let result =
-                parse_operations(&parse_request(&json).unwrap(), &Role::Pay.into(), &mut memory);
+            let result = parse_request(&json, &Role::Pay.into(), &mut memory);
             assert_eq!(result.err().unwrap().get_code(), "overloaded", "{json}");
         }
     }
@@ -321,5 +353,7 @@ mod tests {
             {"id": "b", "type": "mint", "to": 1, "amount": 1, "asset": 1}]}"#;
         assert_eq!(get_rejection_status(json, Role::Pay), Some(StatusCode::FORBIDDEN));
         assert_eq!(get_rejection_status(json, Role::Mint), None);
+        let status = get_rejection_status(&json[..json.len() - 1], Role::Pay);
+        assert_eq!(status, Some(StatusCode::BAD_REQUEST));
     }
 }

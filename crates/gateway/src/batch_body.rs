@@ -1,4 +1,4 @@
-//! Splits the body of a batch into the texts of its operations.
+//! Explains why the body of a batch is invalid as a whole.
 //!
 //! serde's own errors quote a whole key or string, in up to six times its size. These visitors do not.
 
@@ -21,14 +21,16 @@ pub(crate) struct BatchRequest<'a> {
     pub operations: Vec<&'a RawValue>,
 }
 
-pub(crate) fn parse_request(json: &str) -> Result<BatchRequest<'_>, Problem> {
-    let request: BatchRequest = serde_json::from_str(json).map_err(|error| {
-        Problem::from_invalid_request(format!(r#"expected {{"operations": [...]}}: {error}"#))
-    })?;
+pub(crate) fn check_request(json: &str) -> Result<(), Problem> {
+    let request: BatchRequest = serde_json::from_str(json).map_err(create_syntax_problem)?;
     if request.operations.len() > MAX_BATCH_OPERATION_COUNT {
         return Err(Problem::from_exceeded_limit(MAX_BATCH_OPERATION_COUNT, "operations"));
     }
-    Ok(request)
+    Ok(())
+}
+
+pub(crate) fn create_syntax_problem(error: impl fmt::Display) -> Problem {
+    Problem::from_invalid_request(format!(r#"expected {{"operations": [...]}}: {error}"#))
 }
 
 fn create_string_error<E: Error>(text: &str) -> E {

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde_ignored::Path;
 
-use super::strict::parse_strictly;
+use super::scanner::Scanner;
 use crate::{FieldError, quote_text};
 
 const MAX_OTHER_FIELD_COUNT: usize = 3;
@@ -20,7 +20,10 @@ pub(super) fn parse_object<T: DeserializeOwned>(
     other_fields: &[&str],
 ) -> Result<T, FieldError> {
     // Tracking the names of fields is slow, so only a failed parse is repeated with it.
-    if let Some(value) = parse_strictly(json, other_fields, &mut [None; MAX_OTHER_FIELD_COUNT]) {
+    let mut scanner = Scanner::new(json);
+    if let Ok(value) = scanner.read_object(other_fields, &mut [None; MAX_OTHER_FIELD_COUNT])
+        && scanner.expect_end().is_ok()
+    {
         return Ok(value);
     }
     require_object(json)?;

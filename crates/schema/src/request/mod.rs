@@ -9,8 +9,8 @@ pub mod integer_schema;
 mod json;
 mod lookup;
 mod payment;
+mod scanner;
 mod settlement;
-mod strict;
 mod valid_operation;
 
 use std::borrow::Cow;
@@ -29,11 +29,13 @@ pub use self::lookup::{
     AccountLookupRequest, Lookup, PaymentLookupRequest, parse_account_lookup, parse_payment_lookup,
 };
 pub use self::payment::{BurnRequest, LegRequest, MintRequest, SweepRequest, TransferRequest};
+pub use self::scanner::ScanError;
+pub(crate) use self::scanner::count_plain_bytes;
 pub use self::settlement::{
     CaptureRequest, RefundLegRequest, RefundRequest, SettlementRequest, VoidRequest,
     parse_settlement,
 };
-pub use self::valid_operation::ValidOperation;
+pub use self::valid_operation::{BatchScanner, ValidOperation};
 use crate::{FieldError, OperationId, OperationType};
 
 /// The fields that identify an operation, and the text from which to parse the others.

@@ -1,5 +1,5 @@
-//! Parses a valid operation of a frequent type in one pass, where [`Envelope`](super::Envelope)
-//! needs two.
+//! Parses a batch's valid operations of frequent types in the pass that splits the batch.
+//! [`Envelope`](super::Envelope) needs two more.
 //!
 //! It accepts a subset of what `Envelope` accepts, with the same result.
 
@@ -8,13 +8,52 @@ use std::sync::LazyLock;
 use memchr::memmem::Finder;
 use mergeledger_types::{Body, Operation, PaymentId};
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
 
-use super::strict::parse_strictly;
+use super::scanner::{ScanError, Scanner};
 use super::{
     CaptureRequest, HoldRequest, RefundRequest, SettlementRequest, TransferRequest, VoidRequest,
 };
 use crate::{FieldError, OperationId};
+
+/// Exceeds a compact transfer with 16 legs, and bounds the work that a failed attempt wastes.
+const MAX_OPERATION_BYTES: usize = 4096;
+
+/// Reads `{"operations": [...]}`. It fails only if the text is no JSON of that form.
+pub struct BatchScanner<'a> {
+    scanner: Scanner<'a>,
+    is_first: bool,
+}
+
+impl<'a> BatchScanner<'a> {
+    pub fn new(json: &'a str) -> Result<Self, ScanError> {
+        let mut scanner = Scanner::new(json);
+        scanner.expect_token(b'{')?;
+        if scanner.read_string()? != "operations" {
+            return Err(ScanError);
+        }
+        scanner.expect_token(b':')?;
+        scanner.expect_token(b'[')?;
+        Ok(Self { scanner, is_first: true })
+    }
+
+    /// Returns `None` at the end of the batch. The inner error is the text of an element for `Envelope`.
+    pub fn read_operation(
+        &mut self,
+    ) -> Result<Option<Result<ValidOperation<'a>, &'a str>>, ScanError> {
+        let scanner = &mut self.scanner;
+        if !scanner.has_next_element(&mut self.is_first, b']')? {
+            scanner.expect_token(b'}')?;
+            return scanner.expect_end().map(|()| None);
+        }
+        let text = scanner.get_remainder();
+        let text = &text[..text.floor_char_boundary(MAX_OPERATION_BYTES)];
+        let Some((operation, byte_count)) = ValidOperation::parse_prefix(text) else {
+            return Ok(Some(Err(scanner.read_raw_value()?)));
+        };
+        scanner.skip_bytes(byte_count);
+        Ok(Some(Ok(operation)))
+    }
+}
 
 pub struct ValidOperation<'a> {
     /// The caller's spelling of the ID, or of a settlement's key.
@@ -23,22 +62,22 @@ pub struct ValidOperation<'a> {
 }
 
 impl<'a> ValidOperation<'a> {
-    /// After `None`, use `Envelope`.
-    pub fn parse_json(json: &'a str) -> Option<Self> {
-        let type_name = guess_type_name(json)?;
+    /// Also returns the length of the operation at the start of `json`.
+    fn parse_prefix(json: &'a str) -> Option<(Self, usize)> {
+        let (type_name, input) = (guess_type_name(json)?, &mut Scanner::new(json));
         let parsed = match type_name {
-            "transfer" => parse_payment(json, type_name, TransferRequest::into_body),
-            "hold" => parse_payment(json, type_name, HoldRequest::into_body),
-            "capture" => parse_settlement::<CaptureRequest>(json, type_name, "hold_id"),
-            "void" => parse_settlement::<VoidRequest>(json, type_name, "hold_id"),
-            "refund" => parse_settlement::<RefundRequest>(json, type_name, "payment_id"),
+            "transfer" => parse_payment(input, type_name, TransferRequest::into_body),
+            "hold" => parse_payment(input, type_name, HoldRequest::into_body),
+            "capture" => parse_settlement::<CaptureRequest>(input, type_name, "hold_id"),
+            "void" => parse_settlement::<VoidRequest>(input, type_name, "hold_id"),
+            "refund" => parse_settlement::<RefundRequest>(input, type_name, "payment_id"),
             _ => None,
         };
-        parsed.filter(|parsed| parsed.operation.validate().is_ok())
+        Some((parsed.filter(|parsed| parsed.operation.validate().is_ok())?, input.get_offset()))
     }
 }
 
-/// The text may also occur in another field, so the parse confirms the guess.
+/// The text may also occur in another field or operation, so the parse confirms the guess.
 fn guess_type_name(json: &str) -> Option<&str> {
     const NAME: &str = r#""type":"#;
     static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(NAME));
@@ -48,47 +87,46 @@ fn guess_type_name(json: &str) -> Option<&str> {
 }
 
 fn parse_payment<'a, T: DeserializeOwned>(
-    json: &'a str,
+    input: &mut Scanner<'a>,
     type_name: &str,
     into_body: impl FnOnce(T) -> Result<Body, FieldError>,
 ) -> Option<ValidOperation<'a>> {
     let mut values = [None; 2];
-    let request = parse_strictly(json, &["type", "id"], &mut values)?;
+    let request = input.read_object(&["type", "id"], &mut values).ok()?;
     let [actual_type, id] = values;
-    get_plain_text(actual_type).filter(|&name| name == type_name)?;
+    actual_type.filter(|&name| name == type_name)?;
     let (id_text, id) = parse_id(id)?;
     Some(ValidOperation { id_text, operation: Operation { id, body: into_body(request).ok()? } })
 }
 
 fn parse_settlement<'a, T: SettlementRequest>(
-    json: &'a str,
+    input: &mut Scanner<'a>,
     type_name: &str,
     parent_field: &str,
 ) -> Option<ValidOperation<'a>> {
     let mut values = [None; 3];
-    let request: T = parse_strictly(json, &["type", "key", parent_field], &mut values)?;
+    let request: T = input.read_object(&["type", "key", parent_field], &mut values).ok()?;
     let [actual_type, key, parent] = values;
-    get_plain_text(actual_type).filter(|&name| name == type_name)?;
+    actual_type.filter(|&name| name == type_name)?;
     let ((id_text, key), (_, parent)) = (parse_id(key)?, parse_id(parent)?);
     let operation = request.into_settlement(parent, key).ok()?.into_operation();
     Some(ValidOperation { id_text, operation })
 }
 
-fn parse_id(value: Option<&RawValue>) -> Option<(&str, PaymentId)> {
-    let text = get_plain_text(value)?;
-    Some((text, OperationId::derive_payment_id(text).ok()?))
-}
-
-/// Returns the content of a string without escapes.
-fn get_plain_text(value: Option<&RawValue>) -> Option<&str> {
-    let text = value?.get().strip_prefix('"')?.strip_suffix('"')?;
-    (!text.contains('\\')).then_some(text)
+fn parse_id(text: Option<&str>) -> Option<(&str, PaymentId)> {
+    text.zip(OperationId::derive_payment_id(text?).ok())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::request::Envelope;
+
+    fn parse_json(json: &str) -> Option<Operation> {
+        let (valid, byte_count) = ValidOperation::parse_prefix(json)?;
+        assert_eq!(byte_count, json.len());
+        Some(valid.operation)
+    }
 
     #[test]
     fn agrees_with_envelope_after_any_one_change() {
@@ -117,7 +155,7 @@ mod tests {
                     let mut fields = fields.clone();
                     fields.splice(range.clone(), [change]);
                     let json = format!("{{{}}}", fields.join(","));
-                    let actual = ValidOperation::parse_json(&json).map(|valid| valid.operation);
+                    let actual = parse_json(&json);
                     let expected = Envelope::parse_json(&json).and_then(|it| it.parse_operation());
                     assert_eq!(actual, expected.ok(), "{json}");
                     valid_count += usize::from(actual.is_some());
@@ -134,7 +172,7 @@ mod tests {
             r#"{"key":"a","hold_id":"h","x\"type":"void"}"#,
             r#"{"key":"a","hold_id":"h","type" :"capture","memo":{"type":"void"}}"#,
         ] {
-            assert!(ValidOperation::parse_json(json).is_none(), "{json}");
+            assert!(parse_json(json).is_none(), "{json}");
         }
     }
 }

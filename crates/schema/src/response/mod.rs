@@ -1,9 +1,9 @@
 //! Results, accounts and stored operations as callers read them in JSON.
 
 mod account;
-mod account_json;
 mod audit_event;
 mod entry;
+mod json;
 mod lookup;
 mod payment;
 mod result;
@@ -15,6 +15,7 @@ pub use account::{
 };
 pub use audit_event::AuditEventResponse;
 pub use entry::{BalanceResponse, EntryResponse};
+pub use json::JsonValue;
 pub use lookup::PaymentLookupResponse;
 pub use payment::{LegResponse, PaymentResponse};
 pub use result::{ResultResponse, Status, describe_settlement_refusal};
