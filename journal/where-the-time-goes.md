@@ -125,3 +125,44 @@ Overload no longer collapses. At 1.4M/s the last node was a substituted one, who
 Under load, the event loop and the sockets' threads waited for a core as long as they ran. Linux lets a thread ask for a shorter slice, which makes it preempt others when it wakes.
 A script set 0.1 ms for those threads, 0.7 ms for rounds, and 3 to 6 ms for the other lanes, on all nodes in every second period of 4 s.
 At 1.4M/s the median block took 202 ms with it and 179 ms without, in one run whose load varied more than that. So it was not built.
+
+## Fourth table: `5fbb0534`, with gateways
+
+This is 0.6.0 before its speed work, on a fourth set of VMs whose hosts took little. Half of the load passes four eight-core gateways, which are in the second region with the generators.
+Their profiles name that region, so its eight nodes serve every caller. Each column is one run of 60 s on a new ledger, verified without a violation.
+
+| | 1M/s | 2.5M/s | The same, with callers in all rows | Limit |
+| --- | --- | --- | --- | --- |
+| Committed per second | 997,000 | 1.82M | 1.96M | 10M |
+| A write, median; slowest 1% | 201; 311 ms | 6.5; 28 s | 5.3; 23 s | 150; 260 ms |
+| A balance read | 54; 125 ms | 0.6; 4.6 s | 0.3; 5.2 s | 3 ms |
+| A recent lookup | 79; 194 ms | 0.7; 7.0 s | 0.6; 6.8 s | 3 ms |
+| The cut arrives: half, 90%, last | 2, 3, 4 | 2, 5, 14 | The trace was lost. | |
+| First demands | 10, 12, 14 | 270, 408, 466 | | |
+| Settlements' demands | 18, 21, 23 | 433, 576, 614 | | |
+| First grants | 25, 30, 31 | 511, 631, 651 | | |
+| Last round | 39, 44, 44 | 576, 699, 706 | | |
+| Finished | 50, 61, 65 | 608, 739, 812 | | |
+| Of 80 cores: executing; the nodes' other threads; tunnels and kernel; hosts; idle | 8.3, 11.9, 5.6, 0.1, 54 | 18, 24, 12.5, 1.5, 24 | 19, 27, 14.4, 1.3, 18.5 | |
+
+**Without stalling hosts, the rounds are not the limit: CPU time is.** At 1M/s a block takes 50 ms, of which the five small rounds take 14. A node that serves callers uses 2.0 cores, and another 0.8.
+At 2.5M/s the serving nodes have 0.2 to 1.7 idle cores, and blocks queue behind each other. The last nodes were those, and others that lost 3 to 6% to their hosts.
+
+| Threads, in cores | 1M/s | 2.5M/s offered, callers in all rows |
+| --- | --- | --- |
+| `compute` and `demand` | 8.3 | 19.2 |
+| Lookups and the feed | 3.0 | 6.7 |
+| Sockets | 2.7 | 5.4 |
+| History and checkpoints | 1.7 | 4.0 |
+| The event loop | 1.5 | 2.8 |
+| The ID check | 1.0 | 2.9 |
+| First touches of the heap | 1.0 | 2.1 |
+| Balance reads | 0.5 | 1.4 |
+| The log | 0.4 | 0.8 |
+
+At 1.5M/s, the first region was cut off for 25 s with the sequencer's leader. Its loss delayed no payment beyond 0.9 s. Its return did: up to 4.8 s, for nine seconds.
+
+### Certificates
+
+The sockets' threads spent about 0.5% of a machine in P-384 arithmetic. Every connection verified its remote's certificate again every 5 s, which takes over 1 ms.
+It now does so once, and again only after the trusted authorities have changed or the certificate has expired.

@@ -9,7 +9,7 @@ use rustls::server::danger::ClientCertVerifier;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::certificate::{NODE_SERVER_NAME, read_principal};
+use crate::certificate::{NODE_SERVER_NAME, read_expiry, read_principal};
 use crate::frame::{CONTINUATION_BIT, TlsStream, split_stream};
 use crate::read_buffer::BufferedSocket;
 use crate::socket::{connect_socket, enable_failure_detection};
@@ -64,18 +64,23 @@ pub(crate) struct RemoteCertificate {
     pub certificate: CertificateDer<'static>,
     configs: Arc<Reloading<TlsConfigs>>,
     verification_time: Instant,
+    /// What the last verification after the handshake used.
+    verified_configs: Option<Arc<TlsConfigs>>,
 }
 
 impl RemoteCertificate {
+    /// A signature takes about 1 ms to verify, so that is repeated only if its result can differ.
     pub fn verify_if_due(&mut self) -> Result<(), TransportError> {
-        if self.verification_time.elapsed() >= VERIFICATION_INTERVAL {
-            self.configs.get_current().verifier.verify_client_cert(
-                &self.certificate,
-                &[],
-                UnixTime::now(),
-            )?;
-            self.verification_time = Instant::now();
+        if self.verification_time.elapsed() < VERIFICATION_INTERVAL {
+            return Ok(());
         }
+        let configs = self.configs.get_current();
+        if self.verified_configs.as_ref().is_none_or(|verified| !Arc::ptr_eq(verified, &configs))
+            || read_expiry(&self.certificate)? <= SystemTime::now()
+        {
+            configs.verifier.verify_client_cert(&self.certificate, &[], UnixTime::now())?;
+        }
+        (self.verification_time, self.verified_configs) = (Instant::now(), Some(configs));
         Ok(())
     }
 }
@@ -193,6 +198,7 @@ impl Endpoint {
             certificate,
             configs: Arc::clone(&self.configs),
             verification_time: Instant::now(),
+            verified_configs: None,
         };
         let (reader, writer) = split_stream(stream, remote, self.max_frame_bytes, !reads_requests);
         Ok(Connection { principal, purpose, version, reader, writer })

@@ -1,5 +1,7 @@
 //! Connections over loopback sockets.
 
+use std::time::Duration;
+
 use mergeledger_transport::{
     CertificateAuthority, Connection, Credentials, Endpoint, Purpose, TransportError,
 };
@@ -181,4 +183,21 @@ async fn client_certificate_for_https_does_not_pass_as_a_node() {
     assert!(connect_pair(&node, &gateway, Purpose::Client).await.0.is_err());
     assert!(connect_pair(&gateway, &node, Purpose::Peer).await.1.is_err());
     assert!(connect_pair(&gateway, &node, Purpose::Client).await.1.is_ok());
+}
+
+/// The first periodic verification succeeds, and only the expiry causes the second.
+#[tokio::test]
+async fn open_connection_ends_after_its_remote_certificate_has_expired() {
+    let authority = create_authority(1);
+    let credentials = authority.issue_credentials(&create_client_principal()).unwrap();
+    let credentials = authority.renew_credentials(&credentials, Duration::from_secs(9)).unwrap();
+    let client = Endpoint::new(&credentials, ProtocolVersions::from_version(1), MAX_FRAME_BYTES);
+    let node = create_endpoint(&authority, &NODE);
+    let (dialed, accepted) = connect_pair(&client.unwrap(), &node, Purpose::Client).await;
+    let (mut dialed, mut accepted) = (dialed.unwrap(), accepted.unwrap());
+    for is_valid in [true, false] {
+        tokio::time::sleep(Duration::from_millis(5100)).await;
+        dialed.writer.write_frame(b"frame").await.unwrap();
+        assert_eq!(accepted.reader.read_frame().await.is_ok(), is_valid);
+    }
 }
