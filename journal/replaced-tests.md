@@ -234,3 +234,4 @@ It read every hunk that removes or changes a line of a test, a harness or the si
 | `family_is_found_in_every_block_*`, the client's `legacy_settlements::tests`, `restore_continues_from_history_*` | A repeated ID instead of a family, the batched reader, and the new deleter. | As strict, with the same values. |
 | The simulator's audit and settlements | Reads up to 511 settlements per parent, and states no `legacy` field. It reads block times from a node's feed. | As strict: a longer list fails the run. |
 | `new_clients_avoid_a_late_row_during_an_upgrade`, `node_files_of_an_earlier_release_*`, `validates_commands_*`, a mock reply of Python, fakes and harnesses | New versions, texts, fields and signatures. | As strict. |
+| `bench`'s cases `late expiry` and `has not expired` | Three blocks now precede the violation, because a ledger without blocks cannot release a hold (capacity-3). | The same 5 s. Weaker by the two blocks that an outage needs. Not yet reviewed. |

@@ -1,12 +1,13 @@
 package mergeledger
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // An Operation is one of the structs of this file. Amounts are in minor units, a Reference is a
@@ -217,13 +218,27 @@ type row struct {
 func encodeRow(operation Operation) (row, error) {
 	typeName, id, key := operation.getIdentity()
 	fields, err := json.Marshal(operation)
-	// Marshal replaces invalid UTF-8 with this escape, which would map different IDs to one.
-	replacement := []byte(`\ufffd`)
-	if bytes.Contains(fields, replacement) &&
-		bytes.Contains(bytes.ReplaceAll(fields, []byte(`\\`), nil), replacement) {
+	// Marshal replaces invalid UTF-8 with U+FFFD, which would map different IDs to one.
+	if hasInvalidString(reflect.ValueOf(operation)) {
 		err = errors.New("a string of the operation is not valid UTF-8")
 	}
 	return row{id, key, typeName, fields}, err
+}
+
+func hasInvalidString(value reflect.Value) bool {
+	switch value.Kind() {
+	case reflect.String:
+		return !utf8.ValidString(value.String())
+	case reflect.Pointer, reflect.Interface:
+		return hasInvalidString(value.Elem())
+	case reflect.Struct:
+		for index := range value.NumField() {
+			if field := value.Field(index); field.CanInterface() && hasInvalidString(field) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (r row) createResult(status Status, cause error) Result {

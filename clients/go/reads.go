@@ -200,17 +200,18 @@ func readMerged[ID, Value any](calls []*call[ID, Value], readValues func(context
 	}
 }
 
-// orderByID returns a separate copy for each ID, because callers may repeat an ID and change its value.
+// orderByID gives each position its own value, because callers may repeat an ID and change the
+// result. The reply repeats a value as often as the request has its ID.
 func orderByID[ID comparable, Value any](ids []ID, values []Value, getID func(*Value) ID) []*Value {
-	indices := make(map[ID]int, len(values))
+	unassigned := make(map[ID][]*Value, len(values))
 	for index := range values {
-		indices[getID(&values[index])] = index
+		id := getID(&values[index])
+		unassigned[id] = append(unassigned[id], &values[index])
 	}
 	ordered := make([]*Value, len(ids))
 	for position, id := range ids {
-		if index, isFound := indices[id]; isFound {
-			value := values[index]
-			ordered[position] = &value
+		if copies := unassigned[id]; len(copies) > 0 {
+			ordered[position], unassigned[id] = copies[0], copies[1:]
 		}
 	}
 	return ordered

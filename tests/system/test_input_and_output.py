@@ -26,7 +26,6 @@ def test_export_has_no_formula_after_a_semicolon():
     check_promise(not formulas, f"split at semicolons, the export has the cells {formulas}")
 
 
-@pytest.mark.known_bug("readers-10")
 def test_statement_whose_from_time_follows_its_to_block_is_rejected():
     cluster = start_small_ledger({1: 0})
     Indexer(cluster)
@@ -39,7 +38,6 @@ def test_statement_whose_from_time_follows_its_to_block_is_rejected():
     check_promise(result.returncode != 0, format_result(result))
 
 
-@pytest.mark.known_bug("reports-27")
 def test_date_with_a_time_zone_is_not_read_as_utc():
     cluster = start_small_ledger({7: 100})
     date = format_time(time.time() + 3 * DAY_SECONDS).partition("T")[0]
@@ -64,7 +62,6 @@ def test_partial_refund_of_a_generated_java_client_commits():
     check_promise(status == 201, f"{body} got status {status} {reply}")
 
 
-@pytest.mark.known_bug("reports-29")
 def test_openapi_document_excludes_a_rejected_lookup_id():
     cluster = start_small_ledger({7: 0})
     schemas = cluster.fetch_json("/openapi.json")["components"]["schemas"]
@@ -76,7 +73,6 @@ def test_openapi_document_excludes_a_rejected_lookup_id():
     check_promise(status == 200 or schema.get("minLength", 0) > 0, message)
 
 
-@pytest.mark.known_bug("migration-9")
 def test_local_start_accepts_the_current_min_block_interval():
     options = ["--nodes", 1, "--workers", 1, "--shards", 1, "--min-block-interval"]
     cluster = start_local_cluster(*options, "50ms")

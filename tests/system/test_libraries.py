@@ -64,18 +64,15 @@ def check_separate_legs(*command):
     check_promise(payer == 7, f"expected the payer 7 in the unchanged result, got {payer}")
 
 
-@pytest.mark.known_bug("libraries-9")
 def test_go_lookups_of_one_id_have_separate_legs():
     check_separate_legs(build_go_program(GO_LOOKUP, 60))
 
 
-@pytest.mark.known_bug("libraries-9")
 def test_typescript_lookups_of_one_id_have_separate_legs():
     resolve_path("program.mjs").write_text(TYPESCRIPT_PROGRAM)
     check_separate_legs("node", "program.mjs", TYPESCRIPT_MODULE)
 
 
-@pytest.mark.known_bug("libraries-12")
 def test_go_rejects_an_id_of_invalid_utf8_with_jsonv2():
     status = run_client(build_go_program(GO_INVALID_ID, 3, "jsonv2"))
     check_promise(status == "invalid", f"expected the status invalid, got {status!r}")

@@ -13,7 +13,6 @@ from harness.network import forward_data, start_proxy
 from harness.small_ledger import start_small_ledger
 
 
-@pytest.mark.known_bug("capacity-3")
 @pytest.mark.resources(seconds=45, core_count=2)
 def test_bench_accepts_expiries_that_an_outage_has_delayed():
     cluster = start_small_ledger({1: 0})
@@ -31,7 +30,6 @@ def test_bench_accepts_expiries_that_an_outage_has_delayed():
     require_condition(not report["violations"], description)
 
 
-@pytest.mark.known_bug("earlier-1")
 @pytest.mark.resources(seconds=15, core_count=2)
 def test_every_status_names_a_changed_clickhouse_table():
     clickhouse, cluster, is_slow = ClickHouse(), start_small_ledger({7: 100}), threading.Event()

@@ -73,3 +73,10 @@ def test_lookups_exceed_one_url(client, accounts):
     assert [payment.result.id for payment in client.get_payments(ids) if payment] == ids[-2:]
     account_ids = [*range(2**63, 2**63 + 9000), *accounts]
     assert [account.balance for account in client.get_accounts(account_ids) if account] == [95, 5]
+
+
+def test_lookups_of_one_id_share_no_value(client, accounts):
+    payment_id = client.submit(Transfer([Leg(*accounts, 5, 1)])).id
+    first, second = client.get_payments([payment_id, payment_id])
+    first.fields["legs"].clear()
+    assert len(second.fields["legs"]) == 1

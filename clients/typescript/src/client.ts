@@ -210,8 +210,11 @@ function orderById<Id, Value extends { id: Id }>(
   values: Value[],
 ): (Value | null)[] {
   const valuesById = new Map(values.map((value) => [value.id, value]));
+  const assignedIds = new Set<Id>();
   return ids.map((id) => {
-    const value = valuesById.get(id);
-    return value ? { ...value } : null;
+    const value = valuesById.get(id) ?? null;
+    if (assignedIds.has(id)) return structuredClone(value);
+    assignedIds.add(id);
+    return value;
   });
 }

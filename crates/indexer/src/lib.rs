@@ -108,7 +108,10 @@ impl Indexer {
     async fn load_indexed_block(&self) -> Result<BlockNumber, IndexerError> {
         self.progress.send_modify(|progress| {
             progress.generation += 1;
-            progress.indexed_block = Err("its rows are being verified".to_owned());
+            // A retry keeps the cause of the previous failure.
+            if progress.indexed_block.is_ok() {
+                progress.indexed_block = Err("its rows are being verified".to_owned());
+            }
         });
         let writer = Arc::clone(&self.writer);
         let load_state = move |_: &dyn Store| {

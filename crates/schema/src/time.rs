@@ -28,6 +28,8 @@ fn parse_epoch_duration(text: &str) -> Option<SignedDuration> {
     let pieces = Pieces::parse(text).ok()?;
     let (time, offset) = match pieces.time() {
         Some(time) => (time, pieces.to_numeric_offset()?),
+        // As in `2027-01-13[America/Bogota]`, which is not midnight in UTC.
+        None if pieces.time_zone_annotation().is_some() => return None,
         None => (Time::midnight(), Offset::UTC),
     };
     let epoch = offset.to_datetime(Timestamp::UNIX_EPOCH);
@@ -54,7 +56,8 @@ mod tests {
         ] {
             assert_eq!(format_timestamp(parse_timestamp(text).unwrap()), expected);
         }
-        for text in ["2027-01-31T08:00:00", "2027-02-30", "yesterday", ""] {
+        for text in ["2027-01-31T08:00:00", "2027-01-31[Asia/Tokyo]", "2027-02-30", "yesterday", ""]
+        {
             assert!(parse_timestamp(text).is_err(), "{text:?} was accepted");
         }
     }

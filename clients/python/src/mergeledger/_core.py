@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections import defaultdict
 from collections.abc import (
     AsyncIterator,
     Callable,
@@ -210,16 +211,17 @@ class ClientCore:
 
     async def get_payments(self, payment_ids: Sequence[str]) -> list[Payment | None]:
         """Like `get_payment` for any number of IDs, in requests of up to 10,000."""
-        found = {}
+        # The reply repeats a row as often as the request has its ID, so no results share a value.
+        found = defaultdict(list)
         for ids in _split_lookup_ids(payment_ids):
             reply = await self._look_up_ids("payments", ids, current=True)
             for fields in reply["payments"]:
-                found[fields["id"]] = fields
+                found[fields["id"]].append(fields)
         self._transport.observe_block(
-            max((fields["block"] for fields in found.values()), default=0)
+            max((rows[-1]["block"] for rows in found.values()), default=0)
         )
         return [
-            Payment.decode_json({**found[payment_id]}) if payment_id in found else None
+            Payment.decode_json(found[payment_id].pop()) if found[payment_id] else None
             for payment_id in payment_ids
         ]
 

@@ -47,6 +47,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let result = cluster.start_nodes(startup_timeout).await;
             spinner.finish_and_clear();
             result?;
+            layout.check_running_cluster(&cluster.load_profile()?).await?;
             if indexer || cluster.manifest.indexer.is_some() {
                 cluster.start_indexer(startup_timeout).await?;
             }

@@ -202,6 +202,15 @@ impl AccountPeriod {
     async fn print_statement(&self, client: &Client, is_json: bool) -> anyhow::Result<()> {
         let Self { ref index, account, asset, period, min_block } = *self;
         let mut closing = index.get_balance(account, period, min_block).await?;
+        if let Period { start_time: end_time @ Some(_), last_block: Some(last_block), .. } = period
+        {
+            let earlier_period = Period { end_time, ..Period::default() };
+            let earlier_block = index.get_balance(account, earlier_period, min_block).await?.block;
+            ensure!(
+                earlier_block <= last_block,
+                "the period starts after block {earlier_block}, but ends at {last_block}"
+            );
+        }
         // The index grows between the queries, so `closing.block` also bounds the opening balance.
         let preceding_block = match period.start_time {
             Some(_) => closing.block,

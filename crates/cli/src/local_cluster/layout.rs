@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use mergeledger_archive::ArchiveUrl;
+use mergeledger_client::{Client, ClientOptions, Profile};
 use mergeledger_server::{DurationSetting, NodeFile, count_available_cores};
 
 use super::ports::reserve_ports;
@@ -79,11 +80,6 @@ impl LocalLayout {
         let NodeFile { genesis, worker_count, rereplication_timeout, .. } = file;
         check_option("--nodes", self.nodes.map(usize::from), genesis.nodes.len())?;
         check_option("--block-interval", self.block_interval, genesis.block_interval)?;
-        anyhow::ensure!(
-            self.min_block_interval.is_none_or(|it| it == genesis.get_min_block_interval()),
-            "the cluster was created with another --min-block-interval; change it with \
-             `mergeledger cluster set --min-block-interval`"
-        );
         check_option("--rows", self.rows, genesis.row_count)?;
         check_option("--shards", self.shards.map(u16::from), genesis.get_shard_count().0)?;
         let requested_timeout = self.rereplication_timeout.map(Some);
@@ -94,6 +90,19 @@ impl LocalLayout {
             file.local_history_mib,
         )?;
         check_option("--workers", self.workers.map(Some), *worker_count)
+    }
+
+    /// Fails if a given option differs from a setting that `cluster set` can change.
+    pub async fn check_running_cluster(&self, profile: &Profile) -> anyhow::Result<()> {
+        let Some(requested) = self.min_block_interval else { return Ok(()) };
+        let client = Client::connect(profile, ClientOptions::default()).await?;
+        let actual = client.get_current_config().await?.get_min_block_interval();
+        ensure!(
+            requested == actual,
+            "the cluster runs with a --min-block-interval of {actual:?}, not {requested:?}; change \
+             it with `mergeledger cluster set --min-block-interval`"
+        );
+        Ok(())
     }
 }
 

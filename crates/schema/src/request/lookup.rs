@@ -3,6 +3,7 @@
 use mergeledger_types::AccountId;
 use serde::Deserialize;
 use utoipa::ToSchema;
+use utoipa::openapi::schema::{Array, ArrayBuilder, ObjectBuilder, Type};
 
 use super::integer_schema::U64Input;
 use super::json::parse_object;
@@ -19,12 +20,20 @@ pub struct AccountLookupRequest {
 
 #[derive(Deserialize, ToSchema)]
 pub struct PaymentLookupRequest {
-    /// Each is a UUID, or any other string of 1 to 255 bytes.
-    #[schema(max_items = 10_000)]
+    #[schema(schema_with = describe_operation_ids)]
     ids: Vec<String>,
     /// The answer reflects this block or a later one. The default is the current block.
     #[schema(value_type = Option<U64Input>)]
     min_block: Option<Decimal<u64>>,
+}
+
+fn describe_operation_ids() -> Array {
+    let id = ObjectBuilder::new().schema_type(Type::String).min_length(Some(1));
+    ArrayBuilder::new()
+        .description(Some("Each is a UUID, or any other string of 1 to 255 bytes."))
+        .items(id.max_length(Some(255)))
+        .max_items(Some(10_000))
+        .build()
 }
 
 pub struct Lookup<Id> {

@@ -15,6 +15,10 @@ use crate::outcome_totals::{OutcomeDigest, ViolationList};
 use crate::verification::LedgerDigest;
 
 const MAX_EXPIRY_DELAY_MICROS: u64 = 5_000_000;
+/// An expiry may also take this many blocks, because an outage has none.
+const MAX_EXPIRY_DELAY_BLOCK_COUNT: usize = 3;
+/// A shard that releases this many holds in a block may leave due ones for the next.
+const MIN_EXPIRY_LIMIT: usize = 2048;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// The accounts and payments that one replay checks. Replays of disjoint ranges share no state.
@@ -39,6 +43,8 @@ pub struct FeedReplay {
     checksum_seed: u64,
     block: BlockNumber,
     timestamp_micros: u64,
+    /// The times of the last earlier blocks that could release every due hold. The oldest is first.
+    release_times_micros: [u64; MAX_EXPIRY_DELAY_BLOCK_COUNT],
     accounts: HashMap<AccountId, AccountCopy>,
     /// The holds of the range's accounts.
     open_holds: HashMap<PaymentId, OpenHold>,
@@ -125,6 +131,14 @@ impl AccountCopy {
     }
 }
 
+fn count_expiries(shard: &DecidedBlock) -> usize {
+    let is_expiry = |record: &RecordView<'_>| match record.body {
+        BodyView::Other(Body::Settlement(it)) => it.action == SettlementAction::Expire,
+        _ => false,
+    };
+    shard.iter_records().filter(is_expiry).count()
+}
+
 impl FeedReplay {
     pub fn new(range: KeyRange, checksum_seed: u64) -> Self {
         Self {
@@ -132,6 +146,7 @@ impl FeedReplay {
             checksum_seed,
             block: BlockNumber::default(),
             timestamp_micros: 0,
+            release_times_micros: Default::default(),
             accounts: HashMap::default(),
             open_holds: HashMap::default(),
             refundable_amounts: HashMap::default(),
@@ -155,6 +170,15 @@ impl FeedReplay {
         records().for_each(|record| self.apply_record(record));
         self.check_debited_accounts();
         self.check_sweeps();
+        if shards.iter().all(|shard| count_expiries(shard) < MIN_EXPIRY_LIMIT) {
+            self.release_times_micros[0] = self.timestamp_micros;
+            self.release_times_micros.rotate_left(1);
+        }
+    }
+
+    fn is_overdue(&self, hold: &OpenHold) -> bool {
+        hold.expiry_micros + MAX_EXPIRY_DELAY_MICROS <= self.timestamp_micros
+            && hold.expiry_micros <= self.release_times_micros[0]
     }
 
     fn apply_account_change(&mut self, body: &Body) {
@@ -304,15 +328,13 @@ impl FeedReplay {
         if account.day == hold.day {
             account.usage.amount = account.usage.amount.saturating_sub(released_amount);
         }
-        let permitted_times = match settlement.action {
-            SettlementAction::Expire => {
-                hold.expiry_micros..hold.expiry_micros + MAX_EXPIRY_DELAY_MICROS
-            }
-            _ => 0..hold.expiry_micros,
-        };
+        let is_expiry = settlement.action == SettlementAction::Expire;
+        if is_expiry && self.is_overdue(&hold) {
+            self.add_violation(format_args!("hold {} expired late: {hold:?}", settlement.parent));
+        }
         payer == hold.account
             && captured_amount + released_amount == hold.remainder
-            && permitted_times.contains(&self.timestamp_micros)
+            && is_expiry == (self.timestamp_micros >= hold.expiry_micros)
     }
 
     /// An unknown account starts empty, so the final comparison reports it.
@@ -400,11 +422,12 @@ impl FeedReplay {
     }
 
     pub fn finish(mut self) -> ReplayResult {
-        let max_expiry_micros = self.timestamp_micros.saturating_sub(MAX_EXPIRY_DELAY_MICROS);
-        for (id, hold) in
-            self.open_holds.iter().filter(|(_, hold)| hold.expiry_micros <= max_expiry_micros)
-        {
-            self.result.violations.add_violation(format!("hold {id} has not expired: {hold:?}"));
+        for (id, hold) in std::mem::take(&mut self.open_holds) {
+            if self.is_overdue(&hold) {
+                self.result
+                    .violations
+                    .add_violation(format!("hold {id} has not expired: {hold:?}"));
+            }
         }
         if self.scanned_count != self.accounts.len() {
             let (actual, expected) = (self.scanned_count, self.accounts.len());

@@ -1,5 +1,6 @@
 use mergeledger_types::{
-    AccountOpening, ActorId, Expiry, Hold, LegPortion, Limits, OperationTable, PeriodLimits,
+    AccountOpening, ActorId, AssetId, Expiry, Hold, LegPortion, Limits, OperationTable,
+    PeriodLimits,
 };
 
 use super::*;
@@ -38,6 +39,12 @@ fn create_capture(time: u64, amount: u64) -> Commit {
 
 fn create_expiry(time: u64) -> Commit {
     create_settlement(time, SettlementAction::Expire, vec![create_leg(WALLET, WALLET, 100)])
+}
+
+/// Its asset is not the workload's, so the replay takes only its block's time.
+fn create_foreign_payment(time: u64) -> Commit {
+    let leg = Leg { asset: AssetId(ASSET.0 + 1), ..create_leg(WALLET, MERCHANT, 1) };
+    (time, Body::create_transfer([leg]), None)
 }
 
 fn create_refund(amount: u64) -> Commit {
@@ -126,7 +133,18 @@ fn detects_each_broken_rule_and_accepts_its_boundary() {
         ),
         ("late capture", vec![create_hold(100)], create_capture(19, 100), create_capture(20, 100)),
         ("early expiry", vec![create_hold(100)], create_expiry(20), create_expiry(19)),
-        ("late expiry", vec![create_hold(100)], create_expiry(24), create_expiry(25)),
+        (
+            "late expiry",
+            [vec![create_hold(100)], vec![create_foreign_payment(20); 3]].concat(),
+            create_expiry(24),
+            create_expiry(25),
+        ),
+        (
+            "expiry after an outage",
+            [vec![create_hold(100)], vec![create_foreign_payment(60); 2]].concat(),
+            create_expiry(60),
+            create_capture(60, 100),
+        ),
         (
             "closed hold",
             vec![create_hold(100), create_capture(0, 100)],
@@ -163,7 +181,9 @@ fn detects_each_broken_rule_and_accepts_its_boundary() {
 #[test]
 fn detects_a_scan_or_replies_that_differ_from_the_feed() {
     let range = iter_ranges(1).next().unwrap();
-    let mut replay = replay_commits(&[create_hold(100), create_purchase(DAY_SECONDS, 1)], range);
+    let mut commits = vec![create_hold(100), create_purchase(DAY_SECONDS, 1)];
+    commits.resize(4, create_foreign_payment(DAY_SECONDS));
+    let mut replay = replay_commits(&commits, range);
     replay.compare_accounts(&[
         Account::new(FEES, ASSET, 1, Limits::default()),
         Account::new(MERCHANT, ASSET, 499, Limits::default()),
