@@ -104,7 +104,6 @@ def test_payment_lookups_do_not_delay_the_balance_reads_of_another_token():
     check_read_latency(cluster, load, max_seconds=0.25)
 
 
-@pytest.mark.known_bug("capacity-6")
 def test_requests_that_wait_for_the_tokens_count_against_the_limit():
     cluster = start_small_ledger({7: 0})
     # With 4 GiB, a gateway admits 65,536 requests.

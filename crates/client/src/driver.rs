@@ -247,7 +247,7 @@ impl Driver {
         self.state.lock().expect("the client core does not panic")
     }
 
-    fn get_time(&self) -> MonotonicTime {
+    pub fn get_time(&self) -> MonotonicTime {
         MonotonicTime(self.start_time.elapsed())
     }
 }

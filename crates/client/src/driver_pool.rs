@@ -12,7 +12,7 @@ use mergeledger_transport::Endpoint;
 use mergeledger_types::{BlockNumber, Role};
 use tokio::{runtime, sync::SetOnce, time::Instant};
 
-use crate::core::{CallerId, ClientCore};
+use crate::core::{CallerId, ClientCore, SendDelays};
 use crate::driver::Driver;
 use crate::{ClientOptions, ClientStatistics, ClusterConfig};
 
@@ -117,6 +117,15 @@ impl DriverPool {
             };
         }
         total
+    }
+
+    pub fn get_send_delays(&self) -> SendDelays {
+        let delays = self.iter_drivers().map(|it| (it.get_time(), it));
+        let delays = delays.map(|(now, it)| it.read_core(|core| core.get_send_delays(now)));
+        delays.fold(SendDelays::default(), |max, it| SendDelays {
+            operations: max.operations.max(it.operations),
+            reads: max.reads.max(it.reads),
+        })
     }
 
     pub fn install_config(&self, config: &ClusterConfig) {

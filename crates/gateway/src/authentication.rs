@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -11,8 +12,10 @@ use futures_util::FutureExt;
 use mergeledger_types::{Action, Actions, AuthenticationHook, Denial, Scope};
 
 use crate::body::discard_body;
+use crate::body_budget::{BodyBudgets, MemoryPermit};
+use crate::limits::MAX_BATCH_BODY_BYTES;
 use crate::metrics::ThreadMetrics;
-use crate::overload::ReadShedder;
+use crate::overload::RequestClass;
 use crate::problem::Problem;
 use crate::request::{ApiRequest, count_uri_bytes};
 use crate::routes::{Route, RouteKind};
@@ -24,7 +27,6 @@ use crate::{SharedGateway, token::hash_secret};
 pub(crate) fn admit_request(
     gateway: &SharedGateway,
     metrics: &ThreadMetrics,
-    shedder: &ReadShedder,
     caller: Result<Arc<Caller>, Problem>,
     (route, id_range): (&Route, Range<usize>),
     request: Request,
@@ -38,17 +40,18 @@ pub(crate) fn admit_request(
     let admission = caller.and_then(|caller| {
         hook.record_authentication();
         route.check_query(request.uri())?;
-        if route.kind == RouteKind::Read && gateway.tokens.has_pending_writes() {
-            shedder.admit_read(caller.secret_hash)?;
-        }
-        let permit = is_read.then(|| caller.budget.admit_read(count_uri_bytes(request.uri())));
-        Ok((permit.transpose()?, caller))
+        let class = if is_read { RequestClass::Read } else { RequestClass::Write };
+        let uri_bytes = count_uri_bytes(request.uri());
+        let byte_count = uri_bytes + count_body_bytes(&request, MAX_BATCH_BODY_BYTES);
+        let load_permit = caller.load.admit_request(class, byte_count as u64)?;
+        let read_permit = is_read.then(|| caller.budget.admit_read(uri_bytes)).transpose()?;
+        Ok((load_permit, read_permit, caller))
     });
     let handler = match admission {
-        Ok((read_permit, caller)) => {
+        Ok((load_permit, read_permit, caller)) => {
             let request =
                 ApiRequest::new(Arc::clone(&gateway), Arc::clone(&caller), request, id_range);
-            Ok(((route.handler)(request), caller, read_permit))
+            Ok(((route.handler)(request), caller, load_permit, read_permit))
         }
         Err(problem) => {
             discard_body(request);
@@ -56,12 +59,12 @@ pub(crate) fn admit_request(
         }
     };
     async move {
-        let (_hook, (handler, caller, _read_permit)) = (hook, handler?);
+        let (_hook, (handler, caller, load_permit, _read_permit)) = (hook, handler?);
         if !is_read {
             // The client sends operations only under the lease, and drops those of a revoked token.
             // Their result is then unknown, not 401, because an earlier attempt may commit.
             let _renewal = gateway.tokens.maintain_lease();
-            return Ok(DetachableWrite::new(handler).await);
+            return Ok(DetachableWrite::new(handler, load_permit).await);
         }
         let response = handler.await;
         // The token may have been revoked during any wait of the handler.
@@ -84,6 +87,28 @@ pub(crate) fn find_cached_caller(
     arrival_time: Instant,
 ) -> Option<Arc<Caller>> {
     tokens.find_cached_caller(&hash_token(headers)?, arrival_time)
+}
+
+/// Charges a request that must wait for the tokens. `tokens` is `None` before the first connection.
+pub(crate) fn reserve_token_wait(
+    budgets: &BodyBudgets,
+    tokens: Option<&TokenCache>,
+    request: &Request,
+) -> Result<MemoryPermit, Problem> {
+    /// A connection buffers no more of the bodies that nothing reads.
+    const MAX_UNREAD_BODY_BYTES: usize = 1 << 20;
+    let headers = request.headers();
+    let token_budget = tokens.and_then(|tokens| tokens.find_token_budget(&hash_token(headers)?));
+    let header_bytes: usize = headers.iter().map(|it| it.0.as_str().len() + it.1.len()).sum();
+    let byte_count = header_bytes
+        + count_uri_bytes(request.uri())
+        + count_body_bytes(request, MAX_UNREAD_BODY_BYTES);
+    token_budget.unwrap_or_else(|| budgets.get_anonymous_budget()).admit_token_wait(byte_count)
+}
+
+/// A body without a declared length counts as far as it has arrived.
+fn count_body_bytes(request: &Request, max_bytes: usize) -> usize {
+    request.body().size_hint().lower().min(max_bytes as u64) as usize
 }
 
 pub(crate) async fn find_caller(

@@ -31,6 +31,8 @@ pub(crate) enum PoolKind {
     Lookup,
     Single,
     Admin,
+    /// Of the requests that wait for a fetch of the tokens.
+    TokenWait,
 }
 
 impl PoolKind {
@@ -38,7 +40,7 @@ impl PoolKind {
         match self {
             Self::Batch => MAX_BATCH_BODY_BYTES,
             Self::Lookup => MAX_LOOKUP_BODY_BYTES,
-            Self::Single | Self::Admin => MAX_SINGLE_BODY_BYTES,
+            Self::Single | Self::Admin | Self::TokenWait => MAX_SINGLE_BODY_BYTES,
         }
     }
 
@@ -46,18 +48,20 @@ impl PoolKind {
         match self {
             Self::Batch => MAX_PENDING_BATCH_BYTES,
             Self::Lookup => MAX_PENDING_LOOKUP_BYTES,
-            Self::Single | Self::Admin => MAX_PENDING_SINGLE_BYTES,
+            Self::Single | Self::Admin | Self::TokenWait => MAX_PENDING_SINGLE_BYTES,
         }
     }
 }
 
 /// The bytes in use, by [`PoolKind`].
-type Usage = [AtomicUsize; 4];
+type Usage = [AtomicUsize; 5];
 
 /// Clones share the pools.
 #[derive(Clone, Default)]
 pub(crate) struct BodyBudgets {
     total_usage: Arc<Usage>,
+    /// All unknown tokens together have the share of one token.
+    anonymous_usage: Arc<Usage>,
     /// By the token's secret hash.
     token_usages: Arc<Mutex<HashMap<[u8; 32], Weak<Usage>>>>,
 }
@@ -69,6 +73,11 @@ pub(crate) struct TokenBudget {
 }
 
 impl BodyBudgets {
+    pub fn get_anonymous_budget(&self) -> Arc<TokenBudget> {
+        let [total_usage, token_usage] = [&self.total_usage, &self.anonymous_usage].map(Arc::clone);
+        Arc::new(TokenBudget { total_usage, token_usage })
+    }
+
     pub fn create_token_budget(&self, secret_hash: [u8; 32]) -> Arc<TokenBudget> {
         let mut usages = self.token_usages.lock().expect("no holder of the lock panics");
         if usages.len() == usages.capacity() {
@@ -84,6 +93,12 @@ impl BodyBudgets {
 impl TokenBudget {
     pub fn create_permit(self: &Arc<Self>, kind: PoolKind) -> MemoryPermit {
         MemoryPermit { budget: Arc::clone(self), kind, byte_count: 0 }
+    }
+
+    /// `byte_count` is the size of the request's head and of its unread body.
+    pub fn admit_token_wait(self: &Arc<Self>, byte_count: usize) -> Result<MemoryPermit, Problem> {
+        let mut permit = self.create_permit(PoolKind::TokenWait);
+        permit.reserve_bytes(READ_REQUEST_BYTES + byte_count).map(|()| permit)
     }
 
     pub fn admit_read(self: &Arc<Self>, uri_bytes: usize) -> Result<MemoryPermit, Problem> {
@@ -149,6 +164,15 @@ mod tests {
         assert_eq!(permits.len(), 28_672);
         assert!(second.admit_read(0).is_ok());
         assert!(first.create_permit(PoolKind::Single).reserve_bytes(MAX_SINGLE_BODY_BYTES).is_ok());
+    }
+
+    #[test]
+    fn unknown_tokens_leave_memory_for_the_waits_of_a_known_one() {
+        let budgets = BodyBudgets::default();
+        let admit_request = || budgets.get_anonymous_budget().admit_token_wait(0).ok();
+        let permits = Vec::from_iter(std::iter::from_fn(admit_request));
+        assert_eq!(permits.len(), 14_336);
+        assert!(budgets.create_token_budget([1; 32]).admit_token_wait(1 << 20).is_ok());
     }
 
     #[test]

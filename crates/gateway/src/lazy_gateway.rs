@@ -15,13 +15,13 @@ use prometheus_client::registry::Registry;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
-use crate::authentication::{admit_request, find_cached_caller, find_caller};
+use crate::authentication::{admit_request, find_cached_caller, find_caller, reserve_token_wait};
 use crate::batch::MAX_INLINE_BODY_BYTES;
 use crate::body::discard_body;
 use crate::load_meter::LoadMeter;
 use crate::metrics::ThreadMetrics;
-use crate::overload::ReadShedder;
 use crate::routes::{Route, RouteKind, find_route};
+use crate::token_fetcher::TokenFetcher;
 use crate::{Budgets, Gateway, SharedGateway, problem::Problem};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ pub struct LazyGateway {
     budgets: Budgets,
     metrics: ThreadMetrics,
     load: LoadMeter,
-    shedder: ReadShedder,
+    fetcher: Arc<OnceCell<Arc<TokenFetcher>>>,
     connected: OnceCell<SharedGateway>,
     /// The first gateway serves all pages and large batches, so that those share one cache of the
     /// feed, and one fair queue. Only a sibling has it.
@@ -46,14 +46,14 @@ pub struct LazyGateway {
 
 impl LazyGateway {
     pub fn new(profile: Profile, options: ClientOptions) -> Arc<Self> {
-        let (budgets, metrics, load, shedder, connected, shared_gateway) = Default::default();
+        let (budgets, metrics, load, fetcher, connected, shared_gateway) = Default::default();
         Arc::new(Self {
             profile,
             options,
             budgets,
             metrics,
             load,
-            shedder,
+            fetcher,
             connected,
             bulk_gateway: None,
             shared_gateway,
@@ -68,7 +68,7 @@ impl LazyGateway {
             budgets: self.budgets.clone(),
             metrics: self.metrics.create_sibling(),
             load: LoadMeter::default(),
-            shedder: ReadShedder::default(),
+            fetcher: Arc::clone(&self.fetcher),
             connected: OnceCell::new(),
             bulk_gateway: Some(Arc::clone(self)),
             shared_gateway: Arc::clone(&self.shared_gateway),
@@ -103,10 +103,16 @@ impl LazyGateway {
 
     async fn connect_gateway(&self) -> Result<&SharedGateway, ClientError> {
         let connect_client = async || {
-            let client = Client::connect(&self.profile, self.options.clone()).await?;
-            Ok(Arc::new(Gateway::new(client, self.budgets.clone())))
+            let start_fetcher =
+                || TokenFetcher::start_thread(self.profile.clone(), self.options.clone());
+            let (client, fetcher) = tokio::try_join!(
+                Client::connect(&self.profile, self.options.clone()),
+                self.fetcher.get_or_try_init(start_fetcher),
+            )?;
+            Ok(Arc::new(Gateway::new(client, self.budgets.clone(), Arc::clone(fetcher))))
         };
-        self.connected.get_or_try_init(connect_client).await
+        // The box keeps the connection's state out of the future of each waiting request.
+        self.connected.get_or_try_init(|| Box::pin(connect_client())).await
     }
 
     /// A request with a known token starts at once, and its future has no state for the rare waits.
@@ -127,17 +133,17 @@ impl LazyGateway {
         if let Some(gateway) = target.connected.get()
             && let Some(caller) = find_cached_caller(&gateway.tokens, request.headers(), start_time)
         {
-            let response = admit_request(
-                gateway,
-                &self.metrics,
-                &self.shedder,
-                Ok(caller),
-                route,
-                request,
-                hook,
-            );
+            let response = admit_request(gateway, &self.metrics, Ok(caller), route, request, hook);
             return self.measure_response(start_time, response);
         }
+        let tokens = target.connected.get().map(|gateway| &gateway.tokens);
+        let wait_permit = match reserve_token_wait(&self.budgets.bodies, tokens, &request) {
+            Ok(permit) => permit,
+            Err(problem) => {
+                discard_body(request);
+                return self.measure_response(start_time, ready(problem.into_response()));
+            }
+        };
         let own_gateway = Arc::clone(self);
         self.measure_response(start_time, async move {
             let Ok(Ok(gateway)) = timeout(CONNECT_TIMEOUT, target.connect_gateway()).await else {
@@ -148,16 +154,8 @@ impl LazyGateway {
                     .into_response();
             };
             let caller = find_caller(&gateway.tokens, request.headers()).await;
-            admit_request(
-                gateway,
-                &own_gateway.metrics,
-                &own_gateway.shedder,
-                caller,
-                route,
-                request,
-                hook,
-            )
-            .await
+            drop(wait_permit);
+            admit_request(gateway, &own_gateway.metrics, caller, route, request, hook).await
         })
     }
 

@@ -3,7 +3,8 @@
 //! The gateway's client has the role admin, so the gateway itself checks every read against the
 //! scope of its bearer token. Nodes check writes again. It knows nothing of the process in which it runs.
 //!
-//! Each busy thread of a listener has its own client and tokens. Threads share only the limits on memory.
+//! Each busy thread of a listener has its own client and tokens. Threads share only the limits on memory,
+//! and the fetches of the tokens.
 
 mod accounts;
 mod audit_log;
@@ -30,12 +31,14 @@ mod request;
 mod routes;
 mod scoped_feed;
 mod settlements;
+mod shared_call;
 mod slices;
 mod statements;
 mod submission;
 mod tasks;
 mod token;
 mod token_cache;
+mod token_fetcher;
 mod token_lease;
 
 use std::sync::Arc;
@@ -45,6 +48,7 @@ use mergeledger_client::{Client, index::IndexClient};
 use crate::body_budget::BodyBudgets;
 use crate::page_budget::PageBudget;
 use crate::token_cache::TokenCache;
+use crate::token_fetcher::TokenFetcher;
 
 pub use lazy_gateway::LazyGateway;
 pub use token::generate_token;
@@ -68,10 +72,10 @@ struct Budgets {
 }
 
 impl Gateway {
-    fn new(client: Client, budgets: Budgets) -> Self {
+    fn new(client: Client, budgets: Budgets, fetcher: Arc<TokenFetcher>) -> Self {
         let index =
             IndexClient::new(client.clone(), limits::INDEX_WAIT_TIME).with_independent_reads();
-        let tokens = TokenCache::new(client.clone(), budgets.bodies.clone());
+        let tokens = TokenCache::new(client.clone(), budgets.bodies.clone(), fetcher);
         Self { client, tokens, index, budgets }
     }
 }

@@ -14,33 +14,34 @@ tokio::task_local! {
 }
 
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw
-/// a submitted operation, so the handler must keep its memory permit until the operation has a result.
+/// a submitted operation, so the handler must keep its permits until the operation has a result.
 ///
 /// It becomes a task of its own only if it is dropped before its end.
-pub(crate) struct DetachableWrite(Option<BoxFuture<'static, Response>>);
+pub(crate) struct DetachableWrite<P: Send + 'static>(Option<(BoxFuture<'static, Response>, P)>);
 
-impl DetachableWrite {
-    pub fn new(handler: BoxFuture<'static, Response>) -> Self {
-        Self(Some(handler))
+impl<P: Send> DetachableWrite<P> {
+    /// Holds `permit` until the end of `handler`.
+    pub fn new(handler: BoxFuture<'static, Response>, permit: P) -> Self {
+        Self(Some((handler, permit)))
     }
 }
 
-impl Future for DetachableWrite {
+impl<P: Send + Unpin> Future for DetachableWrite<P> {
     type Output = Response;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response> {
-        let response = ready!(self.0.as_mut().expect("it is pending").poll_unpin(context));
+        let response = ready!(self.0.as_mut().expect("it is pending").0.poll_unpin(context));
         self.0 = None;
         Poll::Ready(response)
     }
 }
 
-impl Drop for DetachableWrite {
+impl<P: Send> Drop for DetachableWrite<P> {
     fn drop(&mut self) {
-        if let Some(handler) = self.0.take().filter(|_| !std::thread::panicking())
+        if let Some((handler, permit)) = self.0.take().filter(|_| !std::thread::panicking())
             && let Ok(runtime) = Handle::try_current()
         {
-            runtime.spawn(DETACHED_WRITE.scope((), handler));
+            runtime.spawn(DETACHED_WRITE.scope((), handler.map(move |_| drop(permit))));
         }
     }
 }
@@ -70,14 +71,15 @@ mod tests {
 
     #[tokio::test]
     async fn abandoned_write_keeps_its_permit_until_it_has_a_result() {
-        let (budget, result) = (Arc::new(Semaphore::new(1)), Arc::new(Notify::new()));
+        let (budget, result) = (Arc::new(Semaphore::new(2)), Arc::new(Notify::new()));
         let state = (Arc::clone(&budget), Arc::clone(&result));
         let handler = async move {
             let _permit = state.0.acquire().await.unwrap();
             state.1.notified().await;
             Response::default()
         };
-        let connection = tokio::spawn(DetachableWrite::new(handler.boxed()));
+        let permit = Arc::clone(&budget).try_acquire_owned().unwrap();
+        let connection = tokio::spawn(DetachableWrite::new(handler.boxed(), permit));
         while budget.available_permits() > 0 {
             tokio::task::yield_now().await;
         }
@@ -85,6 +87,6 @@ mod tests {
         assert!(connection.await.unwrap_err().is_cancelled());
         assert_eq!(budget.available_permits(), 0);
         result.notify_one();
-        assert!(budget.acquire().await.is_ok());
+        assert!(budget.acquire_many(2).await.is_ok());
     }
 }

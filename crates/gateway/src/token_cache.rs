@@ -1,37 +1,34 @@
-//! The gateway's copy of the cluster's tokens.
+//! One thread's copy of the cluster's tokens.
 //!
 //! Tokens are part of the cluster configuration. The gateway trusts a copy of them for one
 //! [`TOKEN_LEASE`], which bounds the delay of a revocation, and fails closed without a fresh copy.
-//! It fetches on demand, so an idle gateway sends nothing.
 //!
 //! The client's queue is under the same lease. So wherever an operation has waited, it is sent only
 //! while a fresh copy has its token.
 
-use std::sync::{Arc, RwLock, RwLockReadGuard, Weak};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::time::Instant;
 
 use foldhash::HashMap;
-use mergeledger_client::{Client, ClientError, LedgerClock};
+use mergeledger_client::{Client, ClientError, ClusterConfig};
 use mergeledger_types::{Account, AccountId, Credential, Scope};
-use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Mutex;
 
 use crate::body_budget::{BodyBudgets, TokenBudget};
-use crate::{limits::TOKEN_LEASE, token_lease::TokenLease};
-
-/// Bounds the load that requests with unknown tokens can put on the cluster.
-const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
-
-const RENEWAL_AGE: Duration = TOKEN_LEASE.checked_div(2).unwrap();
+use crate::limits::TOKEN_LEASE;
+use crate::overload::{LoadShedder, TokenLoad};
+use crate::token_fetcher::{RENEWAL_AGE, TokenFetcher};
 
 /// A token, and the state that its requests share.
+#[derive(Clone)]
 pub(crate) struct Caller {
     pub secret_hash: [u8; 32],
     /// Has the token's scope, its own queue, and a fair share of the gateway's credit. It is closed
     /// when the token is revoked.
     pub client: Client,
     pub budget: Arc<TokenBudget>,
+    pub load: Arc<TokenLoad>,
     /// Held by the one batch that is being submitted in slices.
     pub slice_lock: Arc<Mutex<()>>,
 }
@@ -49,20 +46,22 @@ impl Caller {
     }
 }
 
-#[derive(Clone)]
 pub(crate) struct TokenCache {
-    client: Client,
-    clock: LedgerClock,
-    budgets: BodyBudgets,
-    snapshot: Arc<RwLock<TokenSnapshot>>,
-    lease: Arc<TokenLease>,
-    /// Held during a fetch, so that concurrent requests share it.
-    fetch_lock: Arc<Mutex<()>>,
-    renewal: Arc<std::sync::Mutex<Weak<LeaseRenewal>>>,
+    fetcher: Arc<TokenFetcher>,
+    table: Arc<CallerTable>,
 }
 
-/// A task renews the lease while this exists.
-pub(crate) struct LeaseRenewal;
+/// The callers of one client. The fetcher's thread updates them.
+pub(crate) struct CallerTable {
+    client: Client,
+    budgets: BodyBudgets,
+    shedder: Arc<LoadShedder>,
+    snapshot: RwLock<TokenSnapshot>,
+    pending_write_count: AtomicUsize,
+}
+
+/// The fetcher renews the lease while this exists.
+pub(crate) struct LeaseRenewal<'a>(&'a CallerTable);
 
 #[derive(Default)]
 struct TokenSnapshot {
@@ -72,10 +71,13 @@ struct TokenSnapshot {
 }
 
 impl TokenCache {
-    pub fn new(client: Client, budgets: BodyBudgets) -> Self {
-        let (snapshot, lease, fetch_lock, renewal) = Default::default();
-        let clock = LedgerClock::new(client.clone());
-        Self { client, clock, budgets, snapshot, lease, fetch_lock, renewal }
+    pub fn new(client: Client, budgets: BodyBudgets, fetcher: Arc<TokenFetcher>) -> Self {
+        let (snapshot, pending_write_count) = Default::default();
+        let shedder = LoadShedder::new(client.clone());
+        let table =
+            Arc::new(CallerTable { client, budgets, shedder, snapshot, pending_write_count });
+        fetcher.add_table(Arc::clone(&table));
+        Self { fetcher, table }
     }
 
     /// After `None`, only [`Self::find_caller`] can decide.
@@ -84,123 +86,81 @@ impl TokenCache {
         let age = now.saturating_duration_since(fetch_time?);
         let caller = caller.filter(|_| age < TOKEN_LEASE)?;
         if age > RENEWAL_AGE {
-            self.renew_in_background();
+            self.fetcher.request_renewal(now);
         }
         Some(caller)
+    }
+
+    /// Returns the share of a token that was valid at the last fetch, of any age.
+    pub fn find_token_budget(&self, secret_hash: &[u8; 32]) -> Option<Arc<TokenBudget>> {
+        self.read_snapshot(secret_hash).1.map(|caller| Arc::clone(&caller.budget))
     }
 
     pub async fn find_caller(
         &self,
         secret_hash: &[u8; 32],
     ) -> Result<Option<Arc<Caller>>, ClientError> {
-        let arrival_time = Instant::now();
-        if let Some(caller) = self.find_cached_caller(secret_hash, arrival_time) {
+        if let Some(caller) = self.find_cached_caller(secret_hash, Instant::now()) {
             return Ok(Some(caller));
         }
         // The token may be newer than the snapshot, so only a later fetch can reject it.
-        let fetch = timeout(self.client.get_timeout(), self.fetch_after(arrival_time));
-        fetch.await.map_err(|_| ClientError::Timeout)??;
+        self.fetcher.fetch_tokens().await?;
         Ok(self.read_snapshot(secret_hash).1)
     }
 
     /// Returns whether a token that [`Self::find_caller`] accepted for a request is still valid.
     pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
-        if self.lease.confirm_config(self.client.get_quorum_config()).await {
-            let config = self.client.get_cached_config();
-            return Ok(config.tokens.iter().any(|token| {
-                token.secret_hash == *secret_hash && !self.clock.is_expired(&token.get_scope())
-            }));
+        match self.fetcher.confirm_token(secret_hash).await {
+            Some(is_valid) => Ok(is_valid),
+            None => Ok(self.find_caller(secret_hash).await?.is_some()),
         }
-        Ok(self.find_caller(secret_hash).await?.is_some())
     }
 
     /// Fetches the tokens unless their lease is still valid.
     pub async fn ensure_lease(&self) -> Result<(), ClientError> {
-        let fetch_time = self.lock_snapshot().fetch_time;
+        let fetch_time = self.table.lock_snapshot().fetch_time;
         if fetch_time.is_some_and(|time| time.elapsed() < TOKEN_LEASE) {
             return Ok(());
         }
-        self.fetch_after(Instant::now()).await
+        self.fetcher.fetch_tokens().await
     }
 
     /// Renews the lease until the result is dropped.
-    pub fn maintain_lease(&self) -> Arc<LeaseRenewal> {
-        let mut current = self.renewal.lock().expect("no holder of the lock panics");
-        current.upgrade().unwrap_or_else(|| {
-            let renewal = Arc::new(LeaseRenewal);
-            *current = Arc::downgrade(&renewal);
-            tokio::spawn(self.clone().renew_periodically(Arc::downgrade(&renewal)));
-            renewal
-        })
-    }
-
-    /// Each pending write maintains the lease.
-    pub fn has_pending_writes(&self) -> bool {
-        self.renewal.lock().expect("no holder of the lock panics").strong_count() > 0
-    }
-
-    async fn renew_periodically(self, renewal: Weak<LeaseRenewal>) {
-        while renewal.strong_count() > 0 {
-            self.renew_in_background();
-            sleep(MIN_FETCH_INTERVAL).await;
+    pub fn maintain_lease(&self) -> LeaseRenewal<'_> {
+        if self.table.pending_write_count.fetch_add(1, SeqCst) == 0 {
+            self.fetcher.start_periodic_renewal();
         }
+        LeaseRenewal(&self.table)
     }
 
     fn read_snapshot(&self, secret_hash: &[u8; 32]) -> (Option<Instant>, Option<Arc<Caller>>) {
-        let snapshot = self.lock_snapshot();
+        let snapshot = self.table.lock_snapshot();
         let caller =
-            snapshot.callers.get(secret_hash).filter(|it| !self.clock.is_expired(it.get_scope()));
+            snapshot.callers.get(secret_hash).filter(|it| !self.fetcher.is_expired(it.get_scope()));
         (snapshot.fetch_time, caller.cloned())
     }
+}
 
-    fn lock_snapshot(&self) -> RwLockReadGuard<'_, TokenSnapshot> {
-        self.snapshot.read().expect("no holder of the lock panics")
+impl Drop for LeaseRenewal<'_> {
+    fn drop(&mut self) {
+        self.0.pending_write_count.fetch_sub(1, SeqCst);
+    }
+}
+
+impl CallerTable {
+    pub fn has_pending_writes(&self) -> bool {
+        self.pending_write_count.load(SeqCst) > 0
     }
 
-    /// Starts a fetch if the snapshot is older than [`RENEWAL_AGE`].
-    fn renew_in_background(&self) {
-        let fetch_time = self.lock_snapshot().fetch_time;
-        if fetch_time.is_none_or(|time| time.elapsed() > RENEWAL_AGE)
-            && let Ok(guard) = self.fetch_lock.clone().try_lock_owned()
-        {
-            // After a failure the lease expires, and the next request reports the error.
-            self.spawn_fetch(guard);
-        }
-    }
-
-    /// The fetch outlives the request that started it, so that later requests benefit from it.
-    fn spawn_fetch(&self, guard: OwnedMutexGuard<()>) -> JoinHandle<Result<(), ClientError>> {
-        let cache = self.clone();
-        tokio::spawn(async move {
-            let _guard = guard;
-            cache.fetch_snapshot().await
-        })
-    }
-
-    async fn fetch_after(&self, earliest_time: Instant) -> Result<(), ClientError> {
-        let guard = self.fetch_lock.clone().lock_owned().await;
-        let last_fetch_time = self.lock_snapshot().fetch_time;
-        match last_fetch_time {
-            Some(fetch_time) if fetch_time >= earliest_time => return Ok(()),
-            Some(fetch_time) => {
-                sleep(MIN_FETCH_INTERVAL.saturating_sub(fetch_time.elapsed())).await;
-            }
-            None => {}
-        }
-        self.spawn_fetch(guard).await.unwrap_or(Err(ClientError::Closed))
-    }
-
-    async fn fetch_snapshot(&self) -> Result<(), ClientError> {
-        let fetch_time = Instant::now();
-        // Without the barrier, a lagging or isolated node could renew the lease with old tokens.
-        let barrier_read = self.client.get_current_config();
-        let (config, expiry_time) =
-            self.lease.fetch_config(barrier_read, self.client.get_quorum_config()).await?;
-        let mut scopes = config.tokens.iter().filter_map(|token| token.scope.as_ref());
-        if scopes.any(|scope| scope.expires_at_micros.is_some()) {
-            self.clock.synchronize_time().await?;
-        }
-        let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
+    /// Closes the callers of revoked tokens, and only then lets the client send until `expiry_time`.
+    pub fn install_tokens(
+        &self,
+        config: &ClusterConfig,
+        fetch_time: Instant,
+        expiry_time: Instant,
+    ) {
+        // The handlers read actors and indexers from the client's configuration.
+        self.client.install_config(config);
         let actors = config.audit_log.actors.iter_actors();
         let actor_ids: HashMap<_, _> = actors
             .filter_map(|(id, actor)| match &actor.credential {
@@ -208,25 +168,34 @@ impl TokenCache {
                 _ => None,
             })
             .collect();
+        let mut snapshot = self.snapshot.write().expect("no holder of the lock panics");
         let callers = config.tokens.iter().map(|token| {
             let secret_hash = token.secret_hash;
-            let (client, budget, slice_lock) = match snapshot.callers.remove(&secret_hash) {
-                Some(old) => (old.client.clone(), old.budget.clone(), old.slice_lock.clone()),
-                None => {
-                    let budget = self.budgets.create_token_budget(secret_hash);
-                    (self.client.create_caller(), budget, Arc::default())
-                }
-            };
+            let old_caller = snapshot.callers.remove(&secret_hash).map(Arc::unwrap_or_clone);
+            let caller = old_caller.unwrap_or_else(|| self.create_caller(secret_hash));
             // During an upgrade, a token has no actor yet.
             let actor = actor_ids.get(&token.name).copied().unwrap_or_default();
-            let client = client.with_token(actor, token.get_scope());
-            (secret_hash, Arc::new(Caller { secret_hash, client, budget, slice_lock }))
+            let client = caller.client.with_token(actor, token.get_scope());
+            (secret_hash, Arc::new(Caller { client, ..caller }))
         });
         let new_snapshot =
             TokenSnapshot { fetch_time: Some(fetch_time), callers: callers.collect() };
         let revoked_callers = std::mem::replace(&mut *snapshot, new_snapshot).callers;
         revoked_callers.values().for_each(|caller| caller.client.close_caller());
         self.client.set_submission_lease(expiry_time);
-        Ok(())
+    }
+
+    fn create_caller(&self, secret_hash: [u8; 32]) -> Caller {
+        Caller {
+            secret_hash,
+            client: self.client.create_caller(),
+            budget: self.budgets.create_token_budget(secret_hash),
+            load: self.shedder.create_token_load(),
+            slice_lock: Arc::default(),
+        }
+    }
+
+    fn lock_snapshot(&self) -> RwLockReadGuard<'_, TokenSnapshot> {
+        self.snapshot.read().expect("no holder of the lock panics")
     }
 }

@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use mergeledger_client::ClientError;
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::limits::TOKEN_LEASE;
+use crate::{limits::TOKEN_LEASE, shared_call::SharedCall};
 
 /// A fetch that takes longer leaves too little of its lease.
 const SLOW_FETCH_DURATION: Duration = TOKEN_LEASE.checked_div(2).unwrap();
@@ -19,8 +18,8 @@ const SLOW_FETCH_DURATION: Duration = TOKEN_LEASE.checked_div(2).unwrap();
 #[derive(Default)]
 pub(crate) struct TokenLease {
     was_last_fetch_slow: AtomicBool,
-    /// When the last `quorum_read` of [`Self::confirm_config`] started. Locked during one.
-    config_read_time: Mutex<Option<Instant>>,
+    /// Whether a `quorum_read` of [`Self::serve_confirmations`] has succeeded.
+    confirmations: SharedCall<bool>,
 }
 
 /// No future that is passed here may send its request before it is polled.
@@ -52,23 +51,21 @@ impl TokenLease {
     /// For the second check of a request in a slow cluster, where another barrier would double its latency.
     /// Returns whether a successful `quorum_read` started within the last lease. Returns false, without any
     /// request, if the cluster is fast enough for a whole fetch.
-    pub async fn confirm_config<Config>(
-        &self,
-        quorum_read: impl Future<Output = Result<Config, ClientError>>,
-    ) -> bool {
+    pub async fn confirm_config(&self) -> bool {
         if !self.was_last_fetch_slow.load(Ordering::Relaxed) {
             return false;
         }
-        let arrival_time = Instant::now();
-        let ensure_read = async {
-            let mut read_time = self.config_read_time.lock().await;
-            if read_time.is_none_or(|time| time + TOKEN_LEASE <= arrival_time) {
-                let start_time = Instant::now();
-                *read_time = quorum_read.await.is_ok().then_some(start_time);
-            }
-            read_time.is_some()
-        };
-        timeout(TOKEN_LEASE, ensure_read).await == Ok(true)
+        let confirmation = self.confirmations.wait_for_result(Instant::now() - TOKEN_LEASE);
+        timeout(TOKEN_LEASE, confirmation).await == Ok(true)
+    }
+
+    /// Makes the reads of [`Self::confirm_config`], forever.
+    pub async fn serve_confirmations<Config>(
+        &self,
+        quorum_read: impl AsyncFn() -> Result<Config, ClientError>,
+    ) {
+        let read_config = async |_| matches!(timeout(TOKEN_LEASE, quorum_read()).await, Ok(Ok(_)));
+        self.confirmations.serve_requests(Duration::ZERO, read_config).await;
     }
 }
 
@@ -119,12 +116,20 @@ mod tests {
 
     #[tokio::test]
     async fn second_check_needs_only_a_config_read_after_a_slow_fetch() {
-        let lease = TokenLease::default();
-        let read_config = || read_with_delay(Duration::ZERO);
-        assert!(!lease.confirm_config(read_config()).await);
-        lease.fetch_config(read_with_delay(TOKEN_LEASE), read_config()).await.unwrap();
-        let failing_read = async { Err::<(), _>(ClientError::Timeout) };
-        assert!(!lease.confirm_config(failing_read).await);
-        assert!(lease.confirm_config(read_config()).await);
+        let (lease, has_quorum) = (TokenLease::default(), std::cell::Cell::new(true));
+        let read_config = async || has_quorum.get().then_some(()).ok_or(ClientError::Timeout);
+        let check_confirmations = async {
+            assert!(!lease.confirm_config().await);
+            let slow_read = async { read_with_delay(TOKEN_LEASE).await.map(drop) };
+            lease.fetch_config(slow_read, read_config()).await.unwrap();
+            assert!(lease.confirm_config().await);
+            has_quorum.set(false);
+            tokio::time::sleep(TOKEN_LEASE).await;
+            assert!(!lease.confirm_config().await);
+        };
+        tokio::select! {
+            () = lease.serve_confirmations(read_config) => unreachable!(),
+            () = check_confirmations => {}
+        }
     }
 }

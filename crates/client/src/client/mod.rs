@@ -25,11 +25,11 @@ use self::capacity::CallerCapacity;
 pub use self::submissions::ResultStream;
 use crate::config_refresh::refresh_config;
 use crate::connection::{SeedAnswer, query_seeds};
-use crate::core::{CallId, CallerId, ClientCore, Reply};
+use crate::core::{CallId, CallerId, ClientCore, Reply, SendDelays};
 use crate::driver::Waiter;
 use crate::driver_pool::DriverPool;
 use crate::feed_cache::FeedCache;
-use crate::{ClientError, ClientOptions, ClientStatistics, Profile};
+use crate::{ClientError, ClientOptions, ClientStatistics, ClusterConfig, Profile};
 
 /// For requests that a working node answers at once.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -123,6 +123,18 @@ impl Client {
     /// lease. For a proxy whose knowledge of its callers' authority expires.
     pub fn set_submission_lease(&self, expiry_time: Instant) {
         self.handle.drivers.set_submission_lease(expiry_time.into());
+    }
+
+    /// Has no effect unless `config` is newer than the one in use. It must be of the same cluster.
+    #[doc(hidden)]
+    pub fn install_config(&self, config: &ClusterConfig) {
+        self.handle.drivers.install_config(config);
+    }
+
+    /// For a proxy that sheds load.
+    #[doc(hidden)]
+    pub fn get_send_delays(&self) -> SendDelays {
+        self.handle.drivers.get_send_delays()
     }
 
     fn from_handle(handle: Arc<Handle>, scope: Arc<Scope>, actor: ActorId) -> Self {

@@ -76,6 +76,14 @@ impl Dispatcher {
         self.lease_expiry_time.is_none_or(|time| now < time)
     }
 
+    /// Counts from the newest call of the oldest task of `kinds` that has had no attempt.
+    pub fn get_send_delay(&self, now: MonotonicTime, kinds: &[TaskKind]) -> Duration {
+        let mut tasks = self.tasks.values();
+        let oldest = tasks.find(|it| it.attempt_count == 0 && kinds.contains(&it.task.get_kind()));
+        oldest
+            .map_or(Duration::ZERO, |it| (now + self.timeout).0.saturating_sub(it.task.deadline.0))
+    }
+
     pub fn get_task(&self, id: TaskId) -> Option<&TrackedTask> {
         self.tasks.get(&id)
     }

@@ -127,6 +127,13 @@ pub struct ClientStatistics {
     pub overloaded_count: u64,
 }
 
+/// How long the oldest item that was never sent has waited for a node's credit or window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SendDelays {
+    pub operations: Duration,
+    pub reads: Duration,
+}
+
 pub struct ClientCore {
     options: ClientOptions,
     session: Session,
@@ -429,6 +436,13 @@ impl ClientCore {
 
     pub fn get_statistics(&self) -> ClientStatistics {
         self.dispatcher.statistics
+    }
+
+    pub fn get_send_delays(&self, now: MonotonicTime) -> SendDelays {
+        SendDelays {
+            operations: self.dispatcher.get_send_delay(now, &[TaskKind::Batch]),
+            reads: self.dispatcher.get_send_delay(now, &TaskKind::READS),
+        }
     }
 
     fn begin_call(&mut self, now: MonotonicTime, timeout: Duration) -> (CallId, MonotonicTime) {
