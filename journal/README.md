@@ -112,6 +112,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [index-slices](index-slices.md) | How can a random ID read less of the index, without more memory? |
 | | [small-lookups](small-lookups.md) | What does a lookup of a few stored random IDs cost? |
 | | [http-2-server](http-2-server.md) | Why did gateways collapse, and why does the project have its own HTTP/2 server? |
+| | [gateway-cost](gateway-cost.md) | Why does a busy gateway thread sleep, and why does it have its own JSON deserializer? |
 | | [http-2](http-2.md) | Which connections may be closed, and how does a gateway stop? |
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
 | | [independent-check-rounds](independent-check-rounds.md) | Do the guarantees hold under faults, by a second checker? |
@@ -184,14 +185,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [recovery-2](bug-recovery-2-expiring-hold-causes-empty-cuts.md),
 [remainders of 0.5.0](bug-remainders-of-0.5.0.md),
 [reports-11](bug-reports-11-java-client-cannot-refund.md),
-[reports-20](bug-reports-20-readyz-rejects-options.md),
 [reports-22](bug-reports-22-renewal-replaces-symbolic-link.md),
-[reports-24](bug-reports-24-http2-window-fails-go-batches.md),
-[reports-25](bug-reports-25-http2-ignores-expect-continue.md),
-[reports-26](bug-reports-26-stopping-gateway-truncates-replies.md),
 [reports-27](bug-reports-27-date-with-time-zone-is-read-as-utc.md),
 [reports-29](bug-reports-29-openapi-permits-empty-lookup-id.md),
-[reports-31](bug-reports-31-long-url-closes-http2-connection.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
 [rules-6](bug-rules-6-contested-key-never-resolves.md),
 [rules-8](bug-rules-8-valid-capture-contended.md),
@@ -506,9 +502,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md),
 [reports-7](bug-reports-7-truncated-s3-listing-restores-old-block.md),
 [reports-8](bug-reports-8-http-proxy-receives-archive-unencrypted.md),
+[reports-20](bug-reports-20-readyz-rejects-options.md),
 [reports-21](bug-reports-21-small-data-frames-close-connection.md),
+[reports-24](bug-reports-24-http2-window-fails-go-batches.md),
+[reports-25](bug-reports-25-http2-ignores-expect-continue.md),
+[reports-26](bug-reports-26-stopping-gateway-truncates-replies.md),
 [reports-28](bug-reports-28-busy-http2-connection-is-evicted.md),
 [reports-30](bug-reports-30-failed-retire-cannot-be-repeated.md),
+[reports-31](bug-reports-31-long-url-closes-http2-connection.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
 [restores-3](bug-restores-3-old-init-restores-without-lock.md),

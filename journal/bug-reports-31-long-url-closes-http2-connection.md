@@ -1,13 +1,15 @@
 # reports-31: An oversized URL ends all payments of its HTTP/2 connection
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested 0.5.0.
 
-**How it shows.** A caller ignores the advertised header limit, and sends a URL of 210 kB beside 100 open payments. The server sends `GOAWAY` instead of 431. The payments commit, but get no reply.
+**How it showed.** A caller ignores the advertised header limit, and sends a URL of 210 kB beside 100 open payments. The server sends `GOAWAY` instead of 431. The payments commit, but get no reply.
 
-**Cause**, as read. The server bounds the encoded header block, and treats an excess as an error of the connection.
+**Cause.** The server buffered a whole header block before it decoded it, and treated an excess as an error of the connection.
 
-**Proposed fix**, not tried. Some size must close the connection. Raise it beyond ordinary mistakes, and document it.
+**Fix.** Beyond the limit, it applies the block to the decoder's table fragment by fragment, skips strings that cannot fit into that table, and answers 431. Only a block above 16 MiB closes the connection.
 
-**Test.** The expected failure `test_oversized_url_does_not_end_the_payments_of_its_connection`.
+A larger buffer was rejected: 2,500 connections without a token could each have filled it.
+
+**Test.** `test_oversized_url_does_not_end_the_payments_of_its_connection`, `head_far_above_the_limit_gets_431_and_ends_no_other_stream` and `skipped_block_changes_the_table_like_a_decoded_one`.

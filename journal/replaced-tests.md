@@ -235,3 +235,4 @@ It read every hunk that removes or changes a line of a test, a harness or the si
 | The simulator's audit and settlements | Reads up to 511 settlements per parent, and states no `legacy` field. It reads block times from a node's feed. | As strict: a longer list fails the run. |
 | `new_clients_avoid_a_late_row_during_an_upgrade`, `node_files_of_an_earlier_release_*`, `validates_commands_*`, a mock reply of Python, fakes and harnesses | New versions, texts, fields and signatures. | As strict. |
 | `bench`'s cases `late expiry` and `has not expired` | Three blocks now precede the violation, because a ledger without blocks cannot release a hold (capacity-3). | The same 5 s. Weaker by the two blocks that an outage needs. Not yet reviewed. |
+| The case `endless block` of `invalid_frame_ends_the_connection` | Sends 16 MiB instead of 64 KiB, because closing the connection at that size was the bug reports-31. | As strict for memory: no more is buffered. New tests require 431 below the new bound. |

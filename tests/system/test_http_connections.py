@@ -133,7 +133,6 @@ def test_full_connections_with_small_windows_are_not_evicted():
     check_promise(" 0 errored" in result.stdout, format_result(result))
 
 
-@pytest.mark.known_bug("reports-24")
 @pytest.mark.resources(seconds=45, memory_gib=2)
 def test_large_go_batch_commits_over_a_long_round_trip():
     cluster, port = start_ledger(), allocate_port()
@@ -145,7 +144,6 @@ def test_large_go_batch_commits_over_a_long_round_trip():
     check_promise(counts == "map[committed:500000]", f"expected only commits, got {counts}")
 
 
-@pytest.mark.known_bug("reports-26")
 def test_stopping_gateway_completes_a_reply_on_a_slow_link():
     # The send buffer, which is per network namespace, takes the whole reply of 9 s at once.
     Path("/proc/sys/net/ipv4/tcp_wmem").write_text(f"4096 {4 << 20} {4 << 20}")
@@ -165,7 +163,6 @@ def test_stopping_gateway_completes_a_reply_on_a_slow_link():
     check_promise(not error, f"the reply ends after {error}")
 
 
-@pytest.mark.known_bug("reports-31")
 def test_oversized_url_does_not_end_the_payments_of_its_connection():
     counts = count_node_js_results("""
         const payments = sendPayments(100, (stream, body) => stream.end(body));
@@ -176,7 +173,6 @@ def test_oversized_url_does_not_end_the_payments_of_its_connection():
     check_promise(counts == {"201": 100, "431": 1}, f"expected 201 and one 431, got {counts}")
 
 
-@pytest.mark.known_bug("reports-25")
 def test_expect_continue_is_answered_over_http_2():
     counts = count_node_js_results("""
         const writeBody = (stream, body) => stream
@@ -187,7 +183,6 @@ def test_expect_continue_is_answered_over_http_2():
     check_promise(counts in ({"201": 1}, {"417": 1}), f"expected 201 or 417, got {counts}")
 
 
-@pytest.mark.known_bug("reports-20")
 def test_readiness_check_accepts_the_default_method_of_haproxy():
     status, _ = start_ledger().send_request("/readyz", method="OPTIONS")
     check_promise(status == 200, f"OPTIONS /readyz got status {status}")

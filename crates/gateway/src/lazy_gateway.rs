@@ -87,6 +87,12 @@ impl LazyGateway {
         self.metrics.create_registry()
     }
 
+    /// Returns the least time between two blocks, or `None` until the client has connected.
+    pub fn find_min_block_interval(&self) -> Option<Duration> {
+        let config = self.connected.get()?.client.get_cached_config();
+        Some(config.find_early_cut_interval().unwrap_or(config.block_interval))
+    }
+
     /// Succeeds if the gateway can verify tokens, which needs a sequencer quorum.
     pub async fn check_readiness(&self) -> Result<(), ClientError> {
         let check = async { self.connect_gateway().await?.tokens.ensure_lease().await };

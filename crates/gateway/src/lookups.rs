@@ -79,7 +79,7 @@ pub(crate) async fn look_up_payments(mut request: ApiRequest) -> Result<Response
     let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let ids = lookup.parse_ids()?;
     let list = PaymentLookupResponse::read_payments(&caller.client, ids, consistency).await?;
-    gateway.budgets.lists.create_response(list)
+    gateway.budgets.lists.create_json_response(list.encode_json())
 }
 
 async fn admit_lookup<Id>(

@@ -45,11 +45,6 @@ impl PageBudget {
     }
 
     /// For a list whose size is known only after its read. It is in memory by then, so it cannot wait.
-    pub fn create_response(&self, list: impl Serialize) -> Result<Response, Problem> {
-        self.create_json_response(encode_page(list))
-    }
-
-    /// Like [`Self::create_response`], for an encoded list.
     pub fn create_json_response(&self, json: Vec<u8>) -> Result<Response, Problem> {
         let reserve_json = || {
             let byte_count = json.len().min(MAX_PENDING_PAGE_BYTES) as u32;
@@ -148,9 +143,9 @@ mod tests {
     #[tokio::test]
     async fn unread_lists_exhaust_the_budget_only_for_large_lists() {
         let budget = PageBudget(Arc::new(Semaphore::new(5 * CHUNK_BYTES)));
-        let large_list = "x".repeat(3 * CHUNK_BYTES);
-        let _unread = budget.create_response(&large_list).unwrap();
-        assert_eq!(budget.create_response(&large_list).unwrap_err().get_code(), "overloaded");
-        assert!(budget.create_response("x").is_ok());
+        let large_list = vec![0; 3 * CHUNK_BYTES];
+        let _unread = budget.create_json_response(large_list.clone()).unwrap();
+        assert_eq!(budget.create_json_response(large_list).unwrap_err().get_code(), "overloaded");
+        assert!(budget.create_json_response(vec![0]).is_ok());
     }
 }

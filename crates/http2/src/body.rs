@@ -58,6 +58,10 @@ impl UploadWriter {
         true
     }
 
+    pub fn has_waiting_reader(&self) -> bool {
+        self.0.lock_state().reader_waker.is_some()
+    }
+
     pub fn has_reader(&self) -> bool {
         self.0.lock_state().stream_waker.is_some()
     }

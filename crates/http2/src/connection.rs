@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
-use http::{Response, StatusCode};
+use http::StatusCode;
 
 use crate::frame::{
-    DEFAULT_WINDOW_BYTES, ErrorCode, Frame, MAX_PAYLOAD_BYTES, MAX_VALUE, flag, kind, setting,
-    write_frame, write_goaway, write_reset, write_settings,
+    DEFAULT_WINDOW_BYTES, ErrorCode, Frame, MAX_VALUE, flag, kind, setting, write_frame,
+    write_goaway, write_reset, write_settings,
 };
-use crate::hpack::Decoder;
+use crate::hpack::{BlockSkipper, Decoder};
 use crate::request_head::{HeadBuilder, HeadError};
 use crate::response::Output;
 use crate::streams::Streams;
 use crate::wakers::EventQueue;
 use crate::{Limits, Service};
 
-/// Bounds the unread body bytes of all streams. A stream's own window is therefore the maximum.
-const RECEIVE_WINDOW_BYTES: usize = 1 << 20;
+/// A longer header block is no mistake of a caller, and ends the connection.
+const MAX_BLOCK_BYTES: usize = 16 << 20;
 const DRAIN_PING: [u8; 8] = *b"shutdown";
 const PRIORITY_BYTES: usize = 5;
 
@@ -30,8 +30,8 @@ pub struct Connection<S: Service> {
     last_stream_id: u32,
     last_accepted_id: u32,
     has_settings: bool,
-    /// One that lacks a `CONTINUATION`, and its fragments.
-    partial_block: Option<(HeaderBlock, Vec<u8>)>,
+    /// One that lacks a `CONTINUATION`.
+    partial_block: Option<(HeaderBlock, Fragments)>,
     /// What the peer may still send, and what the next update adds.
     window_bytes: usize,
     released_bytes: usize,
@@ -50,6 +50,12 @@ enum State {
 struct HeaderBlock {
     stream_id: u32,
     is_last: bool,
+}
+
+enum Fragments {
+    Buffered(Vec<u8>),
+    /// Of a block that is too large, with their length. They still change the decoder's table.
+    Skipped(BlockSkipper, usize),
 }
 
 impl<S: Service> Connection<S> {
@@ -72,7 +78,7 @@ impl<S: Service> Connection<S> {
             has_settings: false,
             partial_block: None,
             window_bytes: DEFAULT_WINDOW_BYTES as usize,
-            released_bytes: RECEIVE_WINDOW_BYTES - DEFAULT_WINDOW_BYTES as usize,
+            released_bytes: limits.receive_window_bytes as usize - DEFAULT_WINDOW_BYTES as usize,
         }
     }
 
@@ -113,6 +119,11 @@ impl<S: Service> Connection<S> {
             write_frame(&mut self.output.bytes, kind::WINDOW_UPDATE, 0, 0, &increment);
             self.window_bytes += std::mem::take(&mut self.released_bytes);
         }
+    }
+
+    /// Returns the body bytes that handlers have neither read nor dropped.
+    pub fn count_unread_bytes(&self) -> usize {
+        self.limits.receive_window_bytes as usize - self.window_bytes - self.released_bytes
     }
 
     pub fn send_ping(&mut self) {
@@ -181,21 +192,37 @@ impl<S: Service> Connection<S> {
         if frame.has_flag(flag::END_HEADERS) {
             return self.receive_block(block, fragment);
         }
-        self.partial_block = Some((block, fragment.to_vec()));
+        self.partial_block = Some((block, Fragments::Buffered(fragment.to_vec())));
         Ok(())
     }
 
     fn receive_continuation(&mut self, frame: Frame) -> Result<(), ErrorCode> {
-        let (block, mut bytes) = self.partial_block.take().expect("check_frame has found a block");
-        bytes.extend_from_slice(frame.payload);
-        if frame.has_flag(flag::END_HEADERS) {
-            return self.receive_block(block, &bytes);
-        }
-        // A block cannot be skipped, because it changes the decoder's table.
-        if bytes.len() > self.limits.max_header_bytes as usize + MAX_PAYLOAD_BYTES {
+        let (block, fragments) = self.partial_block.take().expect("check_frame has found a block");
+        let (fragment, is_last) = (frame.payload, frame.has_flag(flag::END_HEADERS));
+        let (mut skipper, byte_count) = match fragments {
+            Fragments::Buffered(mut bytes) => {
+                if bytes.len() <= self.limits.max_header_bytes as usize {
+                    bytes.extend_from_slice(fragment);
+                    if is_last {
+                        return self.receive_block(block, &bytes);
+                    }
+                    self.partial_block = Some((block, Fragments::Buffered(bytes)));
+                    return Ok(());
+                }
+                let mut skipper = BlockSkipper::default();
+                skipper.skip_fragment(&mut self.decoder, &bytes, false)?;
+                (skipper, bytes.len() + fragment.len())
+            }
+            Fragments::Skipped(skipper, byte_count) => (skipper, byte_count + fragment.len()),
+        };
+        if byte_count > MAX_BLOCK_BYTES {
             return Err(ErrorCode::EnhanceYourCalm);
         }
-        self.partial_block = Some((block, bytes));
+        skipper.skip_fragment(&mut self.decoder, fragment, is_last)?;
+        if is_last {
+            return self.receive_fields(block, HeadBuilder::from_skipped_bytes(byte_count));
+        }
+        self.partial_block = Some((block, Fragments::Skipped(skipper, byte_count)));
         Ok(())
     }
 
@@ -203,13 +230,21 @@ impl<S: Service> Connection<S> {
         let (mut builder, max_bytes) =
             (HeadBuilder::default(), self.limits.max_header_bytes as usize);
         self.decoder.decode_block(bytes, |field| builder.add_field(field, max_bytes))?;
+        self.receive_fields(block, builder)
+    }
+
+    fn receive_fields(
+        &mut self,
+        block: HeaderBlock,
+        builder: HeadBuilder,
+    ) -> Result<(), ErrorCode> {
         let HeaderBlock { stream_id, is_last } = block;
         if stream_id <= self.last_stream_id {
             return self.receive_trailer(block, &builder);
         }
         self.last_stream_id = stream_id;
         let output = &mut self.output;
-        match builder.build_head(max_bytes) {
+        match builder.build_head(self.limits.max_header_bytes as usize) {
             _ if self.state == State::Closing
                 || self.streams.count_streams() >= self.limits.max_stream_count as usize =>
             {
@@ -219,9 +254,8 @@ impl<S: Service> Connection<S> {
                 write_reset(&mut output.bytes, stream_id, ErrorCode::Protocol)
             }
             Err(HeadError::TooLarge) => {
-                let (mut head, ()) = Response::new(()).into_parts();
-                head.status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
-                output.write_head(stream_id, &head, Some(0), true);
+                let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+                output.write_status(stream_id, status, Some(0), true);
                 if !is_last {
                     write_reset(&mut output.bytes, stream_id, ErrorCode::NoError);
                 }

@@ -20,6 +20,8 @@ use crate::{Limits, Service};
 const READ_BYTES: usize = 64 << 10;
 /// Nothing is read while this much is unsent. Only a peer that reads nothing gets there.
 const MAX_OUTPUT_BYTES: usize = 2 << 20;
+/// A connection may hold this many unread body bytes without a charge.
+const MAX_UNCHARGED_BODY_BYTES: usize = 1 << 20;
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 /// An idle peer may never read the ping of a drain, or the last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,6 +51,7 @@ pub async fn serve_connection(
         queue,
         partial_frame: Vec::new(),
         output_charge: None,
+        body_charge: None,
         needs_flush: false,
         ping_interval: limits.ping_interval,
         silent_period_count: 0,
@@ -85,6 +88,8 @@ struct Driver<T, S: Service> {
     partial_frame: Vec<u8>,
     /// With its size, while the socket takes no more.
     output_charge: Option<(usize, S::Charge)>,
+    /// With its size, while handlers leave more than [`MAX_UNCHARGED_BODY_BYTES`] unread.
+    body_charge: Option<(usize, S::Charge)>,
     needs_flush: bool,
     ping_interval: Duration,
     /// The timer's expiries since the last read.
@@ -143,6 +148,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Service> Driver<T, S> {
             streams.resume_stream(output);
         }
         self.connection.release_bytes(self.queue.take_released_bytes());
+        self.charge_unread_bodies();
         let is_flushed = self.write_output(context)?.is_ready();
         if is_flushed && self.connection.is_finished() {
             return Poll::Ready(Ok(()));
@@ -154,6 +160,15 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Service> Driver<T, S> {
         }
         self.queue.wait_for_events(context.waker());
         Poll::Pending
+    }
+
+    fn charge_unread_bodies(&mut self) {
+        let byte_count = self.connection.count_unread_bytes();
+        self.body_charge.take_if(|charge| charge.0 != byte_count);
+        if byte_count > MAX_UNCHARGED_BODY_BYTES {
+            let service = self.connection.streams.get_service();
+            self.body_charge.get_or_insert_with(|| (byte_count, service.charge_buffer(byte_count)));
+        }
     }
 
     /// Is ready once the peer has closed the connection.

@@ -13,6 +13,9 @@ use crate::huffman::decode_string;
 const MAX_TABLE_BYTES: usize = 4096;
 const FIELD_OVERHEAD_BYTES: usize = 32;
 
+/// A longer string exceeds the table, because a Huffman code has at most 30 bits.
+const MAX_TABLE_STRING_BYTES: usize = 4 * MAX_TABLE_BYTES;
+
 pub const STATUS_INDEX: usize = 8;
 pub const CONTENT_LENGTH_INDEX: usize = 28;
 pub const DATE_INDEX: usize = 33;
@@ -146,6 +149,81 @@ impl Decoder {
     }
 }
 
+/// Applies a block to the table as its fragments arrive, and discards its fields.
+#[derive(Default)]
+pub struct BlockSkipper {
+    /// The start of an incomplete field.
+    partial_field: Vec<u8>,
+    /// The rest of a string above [`MAX_TABLE_STRING_BYTES`].
+    skipped_bytes: usize,
+    /// That string is a name, so a value follows it.
+    has_skipped_name: bool,
+}
+
+impl BlockSkipper {
+    pub fn skip_fragment(
+        &mut self,
+        decoder: &mut Decoder,
+        fragment: &[u8],
+        is_last: bool,
+    ) -> Result<(), ErrorCode> {
+        let mut bytes = std::mem::take(&mut self.partial_field);
+        bytes.extend_from_slice(fragment);
+        let mut input = &bytes[..];
+        while let Some((rest, is_field)) = self.skip_item(decoder, input) {
+            if is_field {
+                decoder.decode_block(&input[..input.len() - rest.len()], |_| {})?;
+            }
+            input = rest;
+        }
+        let is_complete = input.is_empty() && self.skipped_bytes == 0 && !self.has_skipped_name;
+        // Only an invalid integer leaves more than a name and a value.
+        if is_last && !is_complete || input.len() > 3 * MAX_TABLE_STRING_BYTES {
+            return Err(ErrorCode::Compression);
+        }
+        bytes.drain(..bytes.len() - input.len());
+        self.partial_field = bytes;
+        Ok(())
+    }
+
+    /// Returns what follows the first item of `input`, and whether that item is a field to decode.
+    fn skip_item<'a>(
+        &mut self,
+        decoder: &mut Decoder,
+        mut input: &'a [u8],
+    ) -> Option<(&'a [u8], bool)> {
+        let first_byte = *input.first()?;
+        if self.skipped_bytes > 0 {
+            let length = self.skipped_bytes.min(input.len());
+            self.skipped_bytes -= length;
+            return Some((&input[length..], false));
+        }
+        if self.has_skipped_name {
+            (self.skipped_bytes, self.has_skipped_name) = (read_integer(&mut input, 7)?, false);
+            return Some((input, false));
+        }
+        let string_count = match first_byte {
+            0x80.. => read_integer(&mut input, 7).map(|_| 0)?,
+            0x40.. => 1 + usize::from(read_integer(&mut input, 6)? == 0),
+            0x20.. => read_integer(&mut input, 5).map(|_| 0)?,
+            _ => 1 + usize::from(read_integer(&mut input, 4)? == 0),
+        };
+        for later_count in (0..string_count).rev() {
+            let length = read_integer(&mut input, 7)?;
+            if length > MAX_TABLE_STRING_BYTES {
+                // The insertion of a field that exceeds the table empties it.
+                if first_byte >= 0x40 {
+                    (decoder.fields, decoder.table_bytes) = Default::default();
+                }
+                (self.skipped_bytes, self.has_skipped_name) = (length, later_count > 0);
+                return Some((input, false));
+            }
+            input.split_off(..length)?;
+        }
+        Some((input, true))
+    }
+}
+
 /// Accepts values of about 28 bits, which exceed every limit.
 fn read_integer(input: &mut &[u8], prefix_bits: u32) -> Option<usize> {
     let max_prefix = (1 << prefix_bits) - 1;
@@ -233,6 +311,39 @@ mod tests {
         assert_eq!(decode_text(&mut decoder, block).unwrap(), "1 2 3");
         assert_eq!(decode_text(&mut decoder, b"\xbe\xbf").unwrap(), "3 2");
         assert_eq!(decode_text(&mut decoder, b"\xc0"), Err(ErrorCode::Compression));
+    }
+
+    #[test]
+    fn skipped_block_changes_the_table_like_a_decoded_one() {
+        let encode_field = |first_byte: u8, lengths: &[usize]| {
+            let mut field = vec![first_byte];
+            lengths.iter().for_each(|&length| write_string(&mut field, &vec![b'a'; length]));
+            field
+        };
+        let (small, large) = (encode_field(0x40, &[1, 200]), MAX_TABLE_STRING_BYTES + 1);
+        for (first_byte, lengths, expected_count) in [
+            (0x04, &[large][..], 2),
+            (0x44, &[large], 1),
+            (0x44, &[large - 1], 1),
+            (0x00, &[large, 3], 2),
+            (0x40, &[large, 0], 1),
+            (0x40, &[3, large], 1),
+        ] {
+            let block = [&small[..], b"\xbe", &encode_field(first_byte, lengths), &small].concat();
+            let mut expected = Decoder::new();
+            decode_text(&mut expected, &block).unwrap();
+            for fragment_bytes in [1, 7, 1 << 14, block.len()] {
+                let (mut decoder, mut skipper) = (Decoder::new(), BlockSkipper::default());
+                for fragment in block.chunks(fragment_bytes) {
+                    skipper.skip_fragment(&mut decoder, fragment, false).unwrap();
+                }
+                skipper.skip_fragment(&mut decoder, &[], true).unwrap();
+                assert_eq!(decoder.fields.len(), expected_count);
+                assert_eq!(decoder.table_bytes, expected.table_bytes);
+            }
+            let result = BlockSkipper::default().skip_fragment(&mut expected, &block[..999], true);
+            assert_eq!(result, Err(ErrorCode::Compression));
+        }
     }
 
     #[test]

@@ -5,7 +5,8 @@
 //! measurements against `hyper`. There is no server push, no priority and no `CONNECT`.
 //!
 //! A connection holds at most [`Limits::max_stream_count`] requests, one receive window of unread
-//! body bytes, and one header block. It reports to its [`Service`] what its peer has not yet taken.
+//! body bytes, and one header block. It reports to its [`Service`] what its peer has not yet taken,
+//! and a large backlog of body bytes.
 
 mod body;
 mod connection;
@@ -35,6 +36,8 @@ pub struct Limits {
     pub max_stream_count: u32,
     /// As `SETTINGS_MAX_HEADER_LIST_SIZE` counts them. A larger request gets 431.
     pub max_header_bytes: u32,
+    /// Bounds the unread body bytes of all streams, and so their uploads per round trip. At least 65,535.
+    pub receive_window_bytes: u32,
     /// A peer that is silent for one to two times this long gets a ping, and must answer it.
     pub ping_interval: Duration,
 }
@@ -48,6 +51,6 @@ pub trait Service {
     /// The body is complete unless it spans several reads from the socket.
     fn answer_request(&self, request: Request<RequestBody>) -> Self::Future;
 
-    /// The result is dropped once the peer has taken the buffer.
+    /// The result is dropped once the buffer has changed or is gone.
     fn charge_buffer(&self, byte_count: usize) -> Self::Charge;
 }

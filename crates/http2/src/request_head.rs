@@ -24,6 +24,11 @@ pub enum HeadError {
 }
 
 impl HeadBuilder {
+    /// For a block whose `byte_count` exceeds the limit.
+    pub fn from_skipped_bytes(byte_count: usize) -> Self {
+        Self { byte_count, ..Self::default() }
+    }
+
     /// Beyond `max_bytes`, a field costs neither memory nor time.
     pub fn add_field(&mut self, field: &Field, max_bytes: usize) {
         self.byte_count += field.get_size();

@@ -5,8 +5,8 @@ use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes};
-use http::header;
 use http::response::Parts;
+use http::{Response, StatusCode, header};
 use http_body::Body;
 
 use crate::frame::{
@@ -54,6 +54,19 @@ impl Output {
 
     pub fn can_send_data(&self) -> bool {
         self.window_bytes > 0 && self.bytes.len() < FLUSH_BYTES
+    }
+
+    /// Like [`Self::write_head`], without headers.
+    pub fn write_status(
+        &mut self,
+        id: u32,
+        status: StatusCode,
+        body_bytes: Option<u64>,
+        is_last: bool,
+    ) {
+        let (mut head, ()) = Response::new(()).into_parts();
+        head.status = status;
+        self.write_head(id, &head, body_bytes, is_last);
     }
 
     /// `body_bytes` is the length that the body reports, if any.

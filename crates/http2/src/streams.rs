@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use foldhash::HashMap;
 use http::request::Parts;
-use http::{Method, Request};
+use http::{Method, Request, StatusCode, header};
 use http_body::Body;
 use slab::Slab;
 
@@ -40,6 +40,8 @@ struct Stream<S: Service> {
     phase: Phase<S>,
     is_head: bool,
     is_receiving: bool,
+    /// The peer sends the body only after status 100, which it gets once the handler waits for it.
+    expects_continue: bool,
     /// Of the declared length of the request's body.
     missing_bytes: Option<u64>,
     writer: Option<UploadWriter>,
@@ -84,6 +86,7 @@ impl<S: Service> Streams<S> {
             is_head: head.method == Method::HEAD,
             phase: Phase::Received(Box::new((head, body))),
             is_receiving: true,
+            expects_continue: false,
             missing_bytes: declared_bytes,
             writer: None,
             window_offset: 0,
@@ -194,12 +197,23 @@ impl<S: Service> Streams<S> {
             && let Phase::Received(request) = std::mem::replace(&mut stream.phase, Phase::Answered)
         {
             let (head, mut body) = *request;
+            stream.expects_continue = stream.is_receiving
+                && (head.headers.get(header::EXPECT))
+                    .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
             stream.writer = stream.is_receiving.then(|| body.create_writer(waker.clone()));
             stream.phase =
                 Phase::Running(self.service.answer_request(Request::from_parts(head, body)));
         }
         if let Phase::Running(handler) = &mut stream.phase {
-            let Poll::Ready(response) = Pin::new(handler).poll(context) else { return };
+            let Poll::Ready(response) = Pin::new(handler).poll(context) else {
+                if stream.expects_continue
+                    && stream.writer.as_ref().is_some_and(UploadWriter::has_waiting_reader)
+                {
+                    stream.expects_continue = false;
+                    output.write_status(stream.id, StatusCode::CONTINUE, None, false);
+                }
+                return;
+            };
             let (head, body) = response.into_parts();
             let is_last = stream.is_head || body.is_end_stream();
             output.write_head(stream.id, &head, body.size_hint().exact(), is_last);

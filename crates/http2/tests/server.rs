@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 const LIMITS: Limits = Limits {
     max_stream_count: 1000,
     max_header_bytes: 40_000,
+    receive_window_bytes: 1 << 20,
     ping_interval: Duration::from_secs(75),
 };
 /// With the clock paused, it passes only once every task is idle.
@@ -91,22 +92,30 @@ struct Server {
 }
 
 fn start_server(socket_bytes: usize) -> (Server, DuplexStream) {
+    start_server_with_limits(socket_bytes, LIMITS)
+}
+
+fn start_server_with_limits(socket_bytes: usize, limits: Limits) -> (Server, DuplexStream) {
     let (state, (client, mut socket)) = (Arc::<State>::default(), duplex(socket_bytes));
     let service = EchoService(state.clone());
     let task = tokio::spawn(async move {
         socket.read_exact(&mut [0; PREFACE.len()]).await?;
         let state = service.0.clone();
-        serve_connection(socket, service, LIMITS, async { *state.drain.wait().await }).await
+        serve_connection(socket, service, limits, async { *state.drain.wait().await }).await
     });
     (Server { state, task }, client)
 }
 
 async fn connect_client(builder: &Builder, socket_bytes: usize) -> (Server, SendRequest<Bytes>) {
     let (server, socket) = start_server(socket_bytes);
+    (server, open_sender(builder, socket).await)
+}
+
+async fn open_sender(builder: &Builder, socket: DuplexStream) -> SendRequest<Bytes> {
     let (sender, connection) = builder.handshake(socket).await.unwrap();
     tokio::spawn(connection);
     sleep(SETTLE_TIME).await;
-    (server, sender)
+    sender
 }
 
 fn create_request(path: &str) -> http::request::Builder {
@@ -299,6 +308,50 @@ async fn large_head_gets_431_and_head_gets_no_body() {
     assert!(response.body().is_empty() && response.headers().contains_key("date"));
 }
 
+/// reports-31
+#[tokio::test(start_paused = true)]
+async fn head_far_above_the_limit_gets_431_and_ends_no_other_stream() {
+    let (server, sender) = connect_client(&Builder::new(), 1 << 16).await;
+    let open = send_request(&sender, create_request("/wait"), "abc".into()).await;
+    for (index, length) in [60_000, 1 << 20].into_iter().enumerate() {
+        let create_head = || create_request("/echo").header("x-echo", format!("value {index}"));
+        let request = create_head().header("x-large", "0".repeat(length));
+        let response = read_response(send_request(&sender, request, Bytes::new()).await).await;
+        assert_eq!(response.status(), StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE);
+        let response = read_response(send_request(&sender, create_head(), "a".into()).await).await;
+        assert_eq!(response.headers()["x-echo"], format!("value {index}"));
+    }
+    server.state.release.set(()).unwrap();
+    assert_eq!(read_response(open).await.body(), b"abc");
+}
+
+/// reports-25
+#[tokio::test(start_paused = true)]
+async fn status_100_is_sent_once_the_handler_waits_for_the_body() {
+    let (server, mut socket) = connect_socket(1 << 16).await;
+    let head = encode_frame(1, 4, 1, &[WAIT_BLOCK, b"\x0f\x14\x0c100-Continue"].concat());
+    assert_eq!(exchange_frames(&mut socket, &head).await, []);
+    server.state.release.set(()).unwrap();
+    let frames = exchange_frames(&mut socket, &[]).await;
+    assert!(matches!(&frames[..], [(1, 1, block)] if block.starts_with(b"\x08\x03100")));
+    assert_eq!(exchange_frames(&mut socket, &encode_frame(0, 0, 1, b"a")).await, []);
+    let frames = exchange_frames(&mut socket, &encode_frame(0, 1, 1, b"b")).await;
+    assert!(matches!(&frames[..], [(1, 1, _), (0, 1, body)] if body == b"ab"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_backlog_of_body_bytes_is_charged() {
+    let limits = Limits { receive_window_bytes: 8 << 20, ..LIMITS };
+    let (server, socket) = start_server_with_limits(1 << 16, limits);
+    let sender = open_sender(&Builder::new(), socket).await;
+    let response = send_request(&sender, create_request("/wait"), create_body(0, 3 << 20)).await;
+    sleep(SETTLE_TIME).await;
+    assert_eq!(server.state.charged_bytes.load(SeqCst), 3 << 20);
+    server.state.release.set(()).unwrap();
+    assert_eq!(read_response(response).await.body().len(), 3 << 20);
+    assert_eq!(server.state.charged_bytes.load(SeqCst), 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn invalid_stream_is_reset_alone() {
     let encode_head = |fields: &[u8]| encode_frame(1, 4, 1, &[ECHO_BLOCK, fields].concat());
@@ -324,7 +377,7 @@ async fn invalid_stream_is_reset_alone() {
 
 #[tokio::test(start_paused = true)]
 async fn invalid_frame_ends_the_connection() {
-    let continuations = encode_frame(9, 0, 1, &[0x82; 1 << 14]).repeat(4);
+    let continuations = encode_frame(9, 0, 1, &[0x82; 1 << 14]).repeat(1025);
     for (name, input, expected_code) in [
         ("even stream", encode_frame(1, 5, 2, ECHO_BLOCK), 1),
         ("idle stream", encode_frame(0, 0, 1, b"a"), 1),

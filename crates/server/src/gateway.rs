@@ -15,7 +15,10 @@ use crate::certificate_metric::create_certificate_registry;
 use crate::connection_table::ConnectionTable;
 use crate::connection_threads::ConnectionThreads;
 use crate::http::{ApiRouter, HttpRoutes, serve_http};
-use crate::monitoring::{create_failure, create_liveness_router, create_metrics_response};
+use crate::monitoring::{
+    create_check_route, create_failure, create_liveness_router, create_metrics_response,
+};
+use crate::poll_pacer::{BlockIntervalSource, PollPacer};
 use crate::{ServerError, listener::bind_listener};
 
 /// How long `/readyz` fails before the listener closes. HAProxy's default is three checks in 6 s.
@@ -60,6 +63,7 @@ pub struct GatewayServer {
     pub tls: Option<TlsAcceptor>,
     /// Gets each thread's index, inside that thread's runtime.
     pub create_router: Box<dyn Fn(usize) -> ApiRouter>,
+    pub find_block_interval: BlockIntervalSource,
     /// Appended to `/metrics`.
     pub registry: Registry,
     pub credentials: Credentials,
@@ -74,8 +78,9 @@ impl GatewayServer {
         check_readiness: impl FnOnce() -> F + Clone + Send + Sync + 'static,
         stop_signal: impl Future<Output = ()>,
     ) -> Result<(), ServerError> {
-        let Self { listen_address, tls, create_router, registry, credentials, drain_timeout } =
-            self;
+        let Self {
+            listen_address, tls, create_router, registry, credentials, drain_timeout, ..
+        } = self;
         let registration = Registration::default();
         let check_registration = registration.clone();
         let get_readiness = async move || {
@@ -84,19 +89,20 @@ impl GatewayServer {
         };
         let registries = Arc::new([create_certificate_registry(&credentials)?, registry]);
         let monitoring = create_liveness_router()
-            .route("/readyz", get(get_readiness))
+            .route("/readyz", create_check_route(get_readiness))
             .route("/metrics", get(async move || create_metrics_response(&registries.each_ref())));
-        let create_routes = |(index, runtime): (usize, Handle)| {
+        let create_routes = |(index, (runtime, pacer)): (usize, (Handle, Arc<PollPacer>))| {
             let (_context, is_stopping) = (runtime.enter(), Arc::clone(&registration.is_stopping));
-            let routes = HttpRoutes {
-                monitoring: monitoring.clone(),
-                api: create_router(index),
-                is_stopping,
-            };
+            let router = create_router(index);
+            let api = Arc::new(move |request, hook| {
+                pacer.record_request();
+                router(request, hook)
+            });
+            let routes = HttpRoutes { monitoring: monitoring.clone(), api, is_stopping };
             (runtime.clone(), Arc::new(routes))
         };
-        let threads = ConnectionThreads::start()?;
-        let routes = threads.iter_handles().enumerate().map(create_routes).collect();
+        let threads = ConnectionThreads::start(&self.find_block_interval)?;
+        let routes = threads.iter_threads().enumerate().map(create_routes).collect();
         let listener = bind_listener(listen_address)?;
         tracing::info!(address = %listener.local_addr()?, is_https = tls.is_some(), "listening");
         let table = ConnectionTable::from_open_file_limit();

@@ -26,6 +26,7 @@ use tokio::runtime::Handle;
 use tokio::{sync::watch, time::timeout};
 
 use crate::connection_table::{BufferCharge, ConnectionSlot, ConnectionTable};
+use crate::lingering_close::wait_for_delivery;
 use crate::listener::accept_stream;
 use crate::monitoring::MONITORING_PATHS;
 use crate::request_tracker::{Upload, track_request};
@@ -40,6 +41,9 @@ const MAX_HEADER_BYTES: usize = 80 << 10;
 
 /// Of one HTTP/2 connection. A payment takes a block, so a busy caller needs many.
 const MAX_STREAM_COUNT: u32 = 10_000;
+
+/// Of one HTTP/2 connection. It holds the largest batch, so that only TCP limits an upload.
+const RECEIVE_WINDOW_BYTES: u32 = 64 << 20;
 
 /// Lets a connection that was accepted just before the listener closed send its request.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -104,17 +108,24 @@ pub(crate) async fn serve_http(
         };
         stream.set_nodelay(true).ok();
         let (runtime, routes) = threads.next().expect("threads is not empty");
-        let (tls, routes, drain) = (tls.clone(), Arc::clone(routes), drain.subscribe());
+        let (tls, routes, mut drain) = (tls.clone(), Arc::clone(routes), drain.subscribe());
         let stream = stream.into_std();
         let serve = move |slot| async move {
             // This registers the socket with the runtime that serves it.
-            let stream = match stream.and_then(TcpStream::from_std) {
+            let mut stream = match stream.and_then(TcpStream::from_std) {
                 Ok(stream) => stream,
                 Err(error) => return tracing::warn!(%error, "cannot serve an HTTP connection"),
             };
-            let Some(tls) = tls else { return serve_connection(stream, routes, slot, drain).await };
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                serve_connection(stream, routes, slot, drain).await;
+            let is_stopping = Arc::clone(&routes.is_stopping);
+            if let Some(tls) = tls {
+                let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(&mut stream));
+                let Ok(Ok(stream)) = handshake.await else { return };
+                serve_connection(stream, routes, slot, &mut drain).await;
+            } else {
+                serve_connection(&mut stream, routes, slot, &mut drain).await;
+            }
+            if is_stopping.load(Ordering::Relaxed) {
+                _ = wait_for_delivery(&mut stream).await;
             }
         };
         table.spawn_connection_on(runtime, serve).await;
@@ -122,10 +133,10 @@ pub(crate) async fn serve_http(
 }
 
 async fn serve_connection(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     routes: Arc<HttpRoutes>,
     slot: ConnectionSlot,
-    mut drain: watch::Receiver<()>,
+    drain: &mut watch::Receiver<()>,
 ) {
     let prefix = tokio::select! {
         biased;
@@ -139,6 +150,7 @@ async fn serve_connection(
         let limits = http2::Limits {
             max_stream_count: MAX_STREAM_COUNT,
             max_header_bytes: MAX_HEADER_BYTES as u32,
+            receive_window_bytes: RECEIVE_WINDOW_BYTES,
             ping_interval: HEADER_READ_TIMEOUT,
         };
         http2::serve_connection(stream, service, limits, drain_signal)
@@ -165,7 +177,7 @@ async fn read_prefix(stream: &mut (impl AsyncRead + Unpin)) -> Option<Vec<u8>> {
 }
 
 async fn serve_http1(
-    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     service: ConnectionService,
     drain_signal: impl Future<Output = ()>,
 ) -> hyper::Result<()> {

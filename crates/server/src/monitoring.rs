@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use axum::Router;
 use axum::extract::State;
+use axum::handler::Handler;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::time::timeout;
 
@@ -30,7 +31,7 @@ pub(crate) struct Monitor {
 impl Monitor {
     pub fn create_router(self) -> Router {
         create_liveness_router()
-            .route("/readyz", get(get_readiness))
+            .route("/readyz", create_check_route(get_readiness))
             .route("/metrics", get(get_metrics))
             .with_state(self)
     }
@@ -62,8 +63,15 @@ async fn get_metrics(State(monitor): State<Monitor>) -> Result<Response, Failure
     ]))
 }
 
+/// HAProxy's checks use `OPTIONS` by default.
+pub(crate) fn create_check_route<T: 'static, S: Clone + Send + Sync + 'static>(
+    handler: impl Handler<T, S>,
+) -> MethodRouter<S> {
+    get(handler.clone()).options(handler)
+}
+
 pub(crate) fn create_liveness_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    Router::new().route("/livez", get(async || "ok\n"))
+    Router::new().route("/livez", create_check_route(async || "ok\n"))
 }
 
 pub(crate) fn create_metrics_response(registries: &[&Registry]) -> Response {

@@ -18,8 +18,12 @@ define_target!(create_seeds, run_input);
 
 /// The bytes of each write, and of the socket's buffer.
 const CHUNK_LENGTHS: [usize; 4] = [1, 13, 200, 1 << 16];
-const LIMITS: Limits =
-    Limits { max_stream_count: 4, max_header_bytes: 300, ping_interval: Duration::from_secs(75) };
+const LIMITS: Limits = Limits {
+    max_stream_count: 4,
+    max_header_bytes: 300,
+    receive_window_bytes: 1 << 20,
+    ping_interval: Duration::from_secs(75),
+};
 
 /// Echoes the body, but never answers `/w`, and drops the body of `/i`.
 struct EchoService;

@@ -1,6 +1,6 @@
 //! `mergeledger gateway`: the HTTP API as a separate, stateless process.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::ensure;
 use mergeledger_gateway::{LazyGateway, limits::BODY_TIMEOUT};
@@ -42,7 +42,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     // The block interval is unknown until the gateway connects.
     let max_request_timeout = client_options.resolve_timeout(MAX_BLOCK_INTERVAL);
     let gateway = LazyGateway::new(profile, client_options);
-    let first_gateway = gateway.clone();
+    let (first_gateway, config_gateway) = (gateway.clone(), gateway.clone());
     let create_router = move |index| {
         let gateway =
             if index == 0 { first_gateway.clone() } else { first_gateway.create_sibling() };
@@ -53,6 +53,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
         listen_address: arguments.listen,
         tls,
         create_router: Box::new(create_router),
+        find_block_interval: Arc::new(move || config_gateway.find_min_block_interval()),
         registry: gateway.create_registry(),
         credentials,
         drain_timeout: BODY_TIMEOUT.saturating_add(max_request_timeout),
