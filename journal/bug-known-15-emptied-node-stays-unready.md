@@ -28,3 +28,6 @@ Unit tests of `throttle.rs` and `admission.rs` cover the floor and the budget. T
 **Cost.** During a recovery, a load above half of the capacity queues in the clients. That lasts for as long as a running node cannot catch up, such as one that reaches no sibling; stopping it ends the limit.
 
 **Not changed.** Admission does not yield to a move, which reduces no redundancy. A move has the faster transfers, and its duration near capacity was not measured.
+
+**Since [one window per node](one-controller.md)**, there is no budget to halve, and the test failed again. A recovery now [takes the CPU time that it needs](recovery-speed.md#recovery-beside-a-saturated-core).
+`recovery_of_a_restarted_node_does_not_wait_for_the_background_lane` covers the flush.

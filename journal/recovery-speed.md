@@ -28,3 +28,31 @@ Four fifths gave that test nothing, so the budget is unchanged.
 
 The doubling rate and the halved budget are deleted. A transfer is open until a block is three quarters of a period old, and then keeps four times the log's rate.
 The links' windows and the threads' priorities divide the rest, and [the window](one-controller.md) admits what the blocks then finish. The copy's speed was not measured again.
+
+## Recovery beside a saturated core
+
+Without the halved budget, `test_emptied_node_becomes_ready_near_capacity` failed now and then. Each thread's CPU time, sampled every 3 s, showed two phases.
+
+1. **Snapshots**, for 28 to 41 s. The `Recovery` lane needs about 9 CPU-s, and got a quarter of the core that the three nodes share.
+2. **Blocks.** The copied blocks filled the history backlog, which stops the lane until `Background` has flushed them. That lane has niceness 10 and got 5% of the core.
+   The siblings took the freed time and admitted more, so the lag fell by only two blocks per second.
+
+Each row is one run from the same stored ledger of 1.75 GiB, offered 400,000/s on a busy machine whose core carried about 350,000/s.
+
+| Variant | Ready after | Committed meanwhile |
+| --- | --- | --- |
+| Unchanged | Over 77 s | 335,000/s |
+| The `Recovery` lane flushes a backlog itself, until the replica has reached the watermark | 34 s | 252,000/s |
+| That, with 16 threads instead of 4 | 33 s | 201,000/s |
+| That, and requests of 1 s of blocks | 33 s | 223,000/s |
+| The flush, such requests, and each task's result returned at once | 40 s | 204,000/s |
+| Those three, with 64 snapshots at once | 31 s, with 7 blocks in its worst 6 s | 215,000/s |
+| Those three, with niceness 0 | 25 s | 156,000/s |
+| The flush and such requests, with niceness 0 | 21 s | 172,000/s |
+
+**The flush and niceness 0 were kept.** The window admits what the blocks then finish, so load yields only where a core is short.
+The first guess was that one block per request and round trip limited the second phase. Larger requests and earlier results gained nothing.
+
+Not built: a lower credit during a recovery. A window's rate is only a lower bound of the capacity, so any fraction of it would also limit a cluster with idle cores.
+
+With the test's own calibration, at a capacity of 390,000/s both times, the node was ready after 55 s before the change, and after 16 s with it.

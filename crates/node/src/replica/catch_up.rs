@@ -39,6 +39,8 @@ pub(super) struct CatchUp {
     /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
     /// execution slack would lose that block's messages with the next cut, and never catch up.
     pub is_copying: bool,
+    /// Since the shard was opened.
+    pub has_reached_watermark: bool,
     /// Since then, the lag has exceeded `MAX_STEADY_LAG_BLOCK_COUNT`.
     trailing_time: Option<MonotonicTime>,
     pub subscription: EffectsSubscription,
@@ -75,6 +77,7 @@ impl CatchUp {
             shard,
             sibling_index: shard.to_index(),
             is_copying: false,
+            has_reached_watermark: false,
             trailing_time: None,
             cuts: BTreeMap::new(),
 
@@ -93,6 +96,7 @@ impl CatchUp {
     }
 
     pub fn record_cuts(&mut self, cuts: &[Arc<Cut>], next_block: BlockNumber, context: &Context) {
+        self.has_reached_watermark |= next_block > context.feed.watermark;
         self.cuts.extract_if(..next_block, |_, _| true).for_each(drop);
         if !context.is_distant(self.shard, next_block) {
             self.cuts.extend(cuts.iter().map(|cut| (cut.block, Arc::clone(cut))));

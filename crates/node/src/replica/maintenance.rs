@@ -71,13 +71,24 @@ impl Maintenance {
             }
             stage => {
                 self.checkpoint = stage;
-                let shard =
-                    shard.store.is_maintenance_due(flushable_block).then(|| Arc::clone(shard))?;
-                Some(Box::new(move || {
-                    ReplicaEvent::Maintained(shard.store.run_maintenance(flushable_block))
-                }))
+                self.create_history_work(shard, flushable_block, context)
             }
         }
+    }
+
+    /// Returns one step of a flush or of a merge, if one is due.
+    pub fn create_history_work(
+        &self,
+        shard: &Arc<Shard>,
+        flushable_block: BlockNumber,
+        context: &Context,
+    ) -> Option<Work> {
+        let is_due =
+            context.now >= self.retry_time && shard.store.is_maintenance_due(flushable_block);
+        let shard = is_due.then(|| Arc::clone(shard))?;
+        Some(Box::new(move || {
+            ReplicaEvent::Maintained(shard.store.run_maintenance(flushable_block))
+        }))
     }
 
     pub fn handle_checkpoint_encoded(&mut self, extent: CheckpointExtent, bytes: Vec<u8>) {

@@ -145,7 +145,16 @@ impl Replica {
                 return None;
             }
             Phase::Open(open) => {
-                open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context)?
+                let work =
+                    open.execution.create_apply_work(&open.shard, &self.log, byte_limit, context);
+                // A recovery must not wait for `Lane::Background`, which has the lowest priority.
+                let needs_flush = !open.catch_up.has_reached_watermark
+                    && open.execution.get_next_block() <= context.feed.watermark
+                    && context.history_backlog.is_behind();
+                work.or_else(|| {
+                    let block = needs_flush.then(|| open.get_flushable_block(context))?;
+                    open.maintenance.create_history_work(&open.shard, block, context)
+                })?
             }
             _ if self.task_count > 0 => return None,
             Phase::Closed(open_time) if context.now >= *open_time => {

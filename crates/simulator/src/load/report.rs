@@ -15,6 +15,8 @@ pub struct CallerReport {
     pub unknown_rate: f64,
     /// From the scheduled send time to the result, so it includes the wait in the client's queue.
     pub p99_latency: Duration,
+    /// Zero without a result.
+    pub max_latency: Duration,
     pub sends_per_payment: f64,
     pub max_commit_gap: Duration,
 }
@@ -71,6 +73,7 @@ impl StepMeasurements {
             decided_rate: compute_rate(self.committed_count + self.refused_count),
             unknown_rate: compute_rate(self.unknown_count),
             p99_latency: self.compute_p99_latency().unwrap_or(now - self.start_time),
+            max_latency: Duration::from_millis(*self.latency_counts.keys().last().unwrap_or(&0)),
             sends_per_payment,
             max_commit_gap: self.max_commit_gap.max(now - self.last_commit_time),
         }

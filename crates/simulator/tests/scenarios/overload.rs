@@ -49,6 +49,21 @@ fn node_with_slow_history_flushes_reports_it_and_stops_applying_blocks() {
     assert!(status.is_serving && !status.is_history_behind, "{status:?}");
 }
 
+/// On a saturated core, `Lane::Background` gets too little CPU time to flush the copied blocks.
+#[test]
+fn recovery_of_a_restarted_node_does_not_wait_for_the_background_lane() {
+    const NODE: NodeId = NodeId(3);
+    let mut simulation = create_simulation_with_slow_flushes(&[NODE.0]);
+    simulation.cluster.apply_to_node(NODE, NodeAction::Kill);
+    simulation.run_step(Duration::from_secs(12));
+    simulation.cluster.apply_to_node(NODE, NodeAction::Start);
+    let has_recovered = (0..100).any(|_| {
+        simulation.run_step(Duration::from_millis(100));
+        simulation.cluster.has_recovered(NODE)
+    });
+    assert!(has_recovered, "{}", simulation.cluster.describe_nodes());
+}
+
 #[test]
 fn slow_history_flushes_of_all_nodes_lower_the_commit_rate() {
     let mut simulation = create_simulation_with_slow_flushes(&[1, 2, 3]);
