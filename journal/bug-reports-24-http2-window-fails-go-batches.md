@@ -8,10 +8,11 @@ Status: fixed
 
 **Cause.** All uploads of a connection shared a window of 1 MiB. The library starts all batches together, so few ended within the attempt's timeout, and the others restarted from their first byte.
 
-**Fix.** The window is 64 MiB, the size of the largest batch, so TCP's own window limits an upload.
+**Fix.** The window is 64 MiB, the size of the largest batch, so TCP's own window limits an upload. The reproduction then took 3.6 and 3.9 s, against 2.8 and 2.9 s over HTTP/1.1, whose batches each have a TCP window.
+So the Go library sends a body above 256 KiB over HTTP/1.1, and now takes 2.7 and 3.0 s.
 
 **Cost.** A connection can hold that many bytes while its handlers wait, as for a token. Above 1 MiB they count towards the server's limit on buffers, which closes the connection with the oldest one.
 
-**Not changed.** The library still starts all batches together. A link that cannot carry them within the attempt's timeout causes the same resends, over either protocol. Nor does one TCP connection reach the rate of HTTP/1.1's many, once the kernel's buffers limit it.
+**Not changed.** The library still starts all batches together. A link that cannot carry them within the attempt's timeout causes the same resends, over either protocol.
 
-**Test.** `test_large_go_batch_commits_over_a_long_round_trip`, and `large_backlog_of_body_bytes_is_charged`.
+**Test.** `test_large_go_batch_commits_over_a_long_round_trip` passes with either change. `test_large_upload_over_http_2_arrives_over_a_long_round_trip` needs the first, and `TestOnlyLargeBodyHasItsOwnConnection` the second. The charge has `large_backlog_of_body_bytes_is_charged`.

@@ -60,7 +60,10 @@ func NewClient(config Config) (*Client, error) {
 }
 
 // Close closes the idle connections. Calls in flight continue.
-func (c *Client) Close() { c.transport.roundTripper.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.transport.roundTripper.CloseIdleConnections()
+	c.transport.bulkRoundTripper.CloseIdleConnections()
+}
 
 // GetNewestBlock returns the newest block in any reply. No later read of this client is older.
 func (c *Client) GetNewestBlock() Block { return Block(c.newestBlock.Load()) }

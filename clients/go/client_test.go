@@ -3,8 +3,10 @@ package mergeledger
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -64,6 +66,24 @@ func TestInvalidUTF8FailsAlone(t *testing.T) {
 	for index, id := range ids {
 		if results[index].ID != id || results[index].Status != expected[index] || err != nil {
 			t.Errorf("ID %q got %+v and %v, expected %s", id, results[index], err, expected[index])
+		}
+	}
+}
+
+func TestOnlyLargeBodyHasItsOwnConnection(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		io.Copy(io.Discard, request.Body)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	client, _ := NewClient(Config{URLs: []string{server.URL}, RootCAs: roots})
+	for bodyBytes, expected := range map[int]string{maxMultiplexedBodyBytes: "HTTP/2.0", maxMultiplexedBodyBytes + 1: "HTTP/1.1"} {
+		response, _, err := client.transport.sendAttempt(t.Context(), server.URL, &request{body: make([]byte, bodyBytes)})
+		if err != nil || response.Proto != expected {
+			t.Errorf("%d bytes got %+v and %v, expected %s", bodyBytes, response, err, expected)
 		}
 	}
 }

@@ -22,6 +22,9 @@ import (
 const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Second
+	// A longer body uses HTTP/1.1, and so a connection of its own. All streams of HTTP/2 share one
+	// TCP window, which limits their uploads on a long link, and delays the small requests among them.
+	maxMultiplexedBodyBytes = 256 << 10
 )
 
 // A transport sends idempotent requests, with retries and failover.
@@ -31,6 +34,8 @@ type transport struct {
 	authorization  string
 	attemptTimeout time.Duration
 	roundTripper   *http.Transport
+	// bulkRoundTripper sends the bodies above maxMultiplexedBodyBytes.
+	bulkRoundTripper *http.Transport
 }
 
 type request struct {
@@ -54,18 +59,10 @@ func newTransport(config Config) (*transport, error) {
 		return nil, errors.New("Token must consist of printable ASCII characters")
 	}
 	t := &transport{
-		authorization:  "Bearer " + token,
-		attemptTimeout: config.AttemptTimeout,
-		roundTripper: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: config.Timeout}).DialContext,
-			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
-			TLSHandshakeTimeout: config.AttemptTimeout,
-			ForceAttemptHTTP2:   true,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: config.AttemptTimeout, PingTimeout: config.AttemptTimeout},
-			MaxConnsPerHost:     256,
-			MaxIdleConnsPerHost: 256,
-			IdleConnTimeout:     time.Minute,
-		},
+		authorization:    "Bearer " + token,
+		attemptTimeout:   config.AttemptTimeout,
+		roundTripper:     newRoundTripper(config, true),
+		bulkRoundTripper: newRoundTripper(config, false),
 	}
 	for _, text := range config.URLs {
 		parts, err := url.Parse(text)
@@ -80,6 +77,19 @@ func newTransport(config Config) (*transport, error) {
 	}
 	t.urlIndex.Store(rand.Int64N(int64(len(t.urls))))
 	return t, nil
+}
+
+func newRoundTripper(config Config, allowsHTTP2 bool) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: config.Timeout}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
+		TLSHandshakeTimeout: config.AttemptTimeout,
+		ForceAttemptHTTP2:   allowsHTTP2,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: config.AttemptTimeout, PingTimeout: config.AttemptTimeout},
+		MaxConnsPerHost:     256,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     time.Minute,
+	}
 }
 
 // sendRequest retries until a gateway answers or ctx ends. It gives up at once if no gateway has a
@@ -149,8 +159,12 @@ func (t *transport) sendAttempt(ctx context.Context, baseURL string, r *request)
 	// With GetBody, RoundTrip resends a request after REFUSED_STREAM or GOAWAY without reporting it.
 	// HAProxy sends REFUSED_STREAM also for a request that it has forwarded.
 	attempt.GetBody = nil
+	roundTripper := t.roundTripper
+	if len(r.body) > maxMultiplexedBodyBytes {
+		roundTripper = t.bulkRoundTripper
+	}
 	var body []byte
-	response, err := t.roundTripper.RoundTrip(attempt)
+	response, err := roundTripper.RoundTrip(attempt)
 	if err == nil {
 		defer response.Body.Close()
 		body, err = io.ReadAll(response.Body)

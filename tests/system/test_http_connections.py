@@ -137,11 +137,25 @@ def test_full_connections_with_small_windows_are_not_evicted():
 def test_large_go_batch_commits_over_a_long_round_trip():
     cluster, port = start_ledger(), allocate_port()
     start_https_gateway(cluster, port)
-    # With a window of 1 MiB, 30 s carry 30 of the batch's 55 MiB.
     relay_port = start_relay(port, round_trip_seconds=1)
     command = build_go_caller(cluster, relay_port, ["context", "mergeledger"], GO_LARGE_BATCH)
     counts = run_program(*command).stdout
     check_promise(counts == "map[committed:500000]", f"expected only commits, got {counts}")
+
+
+def test_large_upload_over_http_2_arrives_over_a_long_round_trip():
+    cluster, port = start_ledger(), allocate_port()
+    start_https_gateway(cluster, port)
+    relay_port = start_relay(port, round_trip_seconds=1)
+    command = build_go_caller(
+        cluster, relay_port, ["crypto/tls", "io", "net/http"], GO_SINGLE_REQUEST
+    )
+    # With a window of 1 MiB, it would exceed the body's timeout of 30 s.
+    Path("batch.json").write_text(json.dumps({"operations": []}).ljust(40 << 20))
+    with open("batch.json") as body:
+        caller = start_program(*command, stdin=body, stdout=subprocess.PIPE)
+    output = caller.stdout.read()
+    check_promise(output == "HTTP/2.0 200\n", f"expected status 200, got {output!r}")
 
 
 def test_stopping_gateway_completes_a_reply_on_a_slow_link():
