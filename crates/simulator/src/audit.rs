@@ -178,11 +178,14 @@ impl ReplicaReader {
                         operation_limit: u32::MAX,
                     }
                 } else {
-                    Query::FindPayments(self.ids.clone())
+                    self.create_lookup_query()
                 }
             }
             Answer::Payments(lookups) => {
-                state.lookups = lookups;
+                state.lookups.extend(lookups);
+                if state.lookups.len() < self.ids.len() {
+                    return Some(self.create_lookup_query());
+                }
                 self.ids.iter().find(|id| id.is_settlement())?;
                 return self.create_settlements_query();
             }
@@ -194,6 +197,11 @@ impl ReplicaReader {
                 panic!("node {} answered a query that was not sent", self.node)
             }
         })
+    }
+
+    fn create_lookup_query(&self) -> Query {
+        let ids = self.ids[self.state.lookups.len()..].iter().take(MAX_READ_KEY_COUNT);
+        Query::FindPayments(ids.copied().collect())
     }
 
     fn create_settlements_query(&self) -> Option<Query> {

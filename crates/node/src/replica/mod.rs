@@ -117,12 +117,12 @@ enum Phase {
 
 impl Replica {
     pub fn new(id: ShardId, log: ShardLog, context: &mut Context) -> Self {
-        // An active replica's start begins a new epoch, so only another copy of the cluster can have
-        // written such entries. They would hide new entries with the same IDs.
+        // Only another copy of the cluster can have written entries of a future epoch, and they would
+        // hide new entries with the same IDs. An active replica's start has begun the current epoch.
         let placement = context.feed.config.get_placement(id);
-        if placement.replicas.contains(&context.node)
-            && log.find_last_epoch() >= Some(placement.epoch)
-        {
+        let is_active = placement.replicas.contains(&context.node);
+        let is_foreign = |epoch| epoch > placement.epoch || is_active && epoch == placement.epoch;
+        if log.find_last_epoch().is_some_and(is_foreign) {
             context.stop_node(NodeError::Diverged { shard: id, block: context.feed.watermark });
         }
         Self {

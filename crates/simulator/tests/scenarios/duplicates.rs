@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use mergeledger_client::SubmitResult;
+use mergeledger_protocol::client::MAX_READ_KEY_COUNT;
 use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{Action, Call, ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
 use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
-use crate::ledger::{OPENING_BALANCE, timer_cuts};
+use crate::ledger::{Ledger, OPENING_BALANCE, timer_cuts};
 
 #[test]
 fn id_repeated_in_a_batch_and_on_three_nodes_is_applied_once() {
@@ -114,4 +115,13 @@ fn only_submission_of_an_id_is_not_marked_as_replayed() {
             cluster.run_for(Duration::from_secs(10));
         }
     });
+}
+
+/// sweep-10
+#[test]
+fn audit_looks_up_more_ids_of_one_shard_than_a_query_may_name() {
+    let mut ledger = Ledger::new(ClusterParameters::new(1, 1, 1, 0), 0);
+    let payments = (0..=MAX_READ_KEY_COUNT).map(|_| ledger.create_payment()).collect();
+    ledger.decide_operations(payments);
+    ledger.cluster.verify_run();
 }

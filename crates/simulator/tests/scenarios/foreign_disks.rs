@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_node::{Lane, NodeLimits};
+use mergeledger_protocol::config::AdminCommand;
 use mergeledger_simulator::{Action, ClusterParameters, NodeAction, list_partition_links};
 use mergeledger_storage::MemoryDisk;
 use mergeledger_types::{BlockNumber, NodeId};
@@ -204,5 +205,27 @@ fn node_with_entries_of_a_future_epoch_exits() {
         cluster.apply_to_node(COPYING_NODE, NodeAction::Pause);
         cluster.run_for(Duration::from_secs(4));
         cluster.check_divergence_detection(FOREIGN_NODE);
+    });
+}
+
+/// sweep-9. The node cannot open its shard, so only the epochs of its entries reveal them.
+#[test]
+fn joining_node_with_entries_of_a_future_epoch_exits() {
+    run_custom_scenario(create_long_log_parameters, |ledger| {
+        let cluster = &mut ledger.cluster;
+        let stall = NodeAction::SetLaneDelay(Lane::Recovery, Duration::from_secs(3600));
+        (4..=9).for_each(|node| cluster.apply_to_node(NodeId(node), stall));
+        cluster.decommission_node(FOREIGN_NODE);
+        cluster.run_command(ledger.client, AdminCommand::RemoveNode(FOREIGN_NODE));
+        cluster.run_for(Duration::from_secs(3));
+        let node = cluster.get_config().shards[0].joining.expect("the move has started");
+        cluster.apply_to_node(node, NodeAction::SaveForeignDisk { block_count: 30 });
+        // The sequencer would stop a node that has stored a block beyond its last cut.
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(cluster.get_config().shards[0].joining, Some(node));
+        cluster.apply_to_node(node, NodeAction::InstallForeignDisk);
+        cluster.apply_to_node(node, NodeAction::Start);
+        cluster.wait_until("the node exits", Duration::from_secs(5), |it| it.has_diverged(node));
+        cluster.apply_to_node(node, NodeAction::EmptyDisk);
     });
 }
