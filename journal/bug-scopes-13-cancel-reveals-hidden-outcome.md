@@ -1,13 +1,19 @@
 # scopes-13: A cancel returns the outcomes that read ranges hide
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested 0.5.0.
 
-**How it shows.** A token in `global` with read ranges cancels IDs of other callers, whose lookups are 404. It gets a sweep's amount, and a refusal's reason and account. A token with its own namespace gets nothing.
+**How it showed.** A token in `global` with read ranges cancelled IDs of other callers, whose lookups were 404. It got a sweep's amount, and a refusal's reason and account.
 
-**Cause**, as read. A cancel passes every range check, and `compute_repeat_result` returns the stored outcome unfiltered.
+**Cause.** Lookups passed `Scope::filter_record`, but the result of a repeated ID was the stored outcome.
 
-**Proposed fix**, not tried. Remove `amount`, `reason` and `account` from a replayed outcome whose record the scope cannot read.
+**Fix.** The writer's ID check and the executor get a repeat's result from one `RepeatFilter`, which applies that filter to another actor's record.
+For a hidden record, a cancel learns only the block, and whether the operation has committed. Any refusal is then `cancelled`.
 
-**Test.** The expected failure `test_cancel_reveals_no_hidden_outcome`.
+A target in the cancel's own block, or a deferred one, has no record to filter yet. The block skips such a cancel, and its writer checks it again.
+Filtering the replies instead would have needed the record in each sibling's decisions.
+
+**Cost.** Such a cancel takes one more block. It concerns only credentials in `global` that may not read all accounts. Blocks of earlier rules keep their results.
+
+**Tests.** `test_cancel_reveals_no_hidden_outcome`, and `cancel_gets_only_the_details_that_its_scope_may_read`.

@@ -24,8 +24,8 @@ def require_hidden(cluster, token, path):
     require_condition(status == 404, f"{path}: expected status 404, got {status} {reply}")
 
 
-@pytest.mark.known_bug("scopes-17")
 def test_refusal_does_not_depend_on_a_hidden_balance():
+    """scopes-17"""
     cluster, token = start_scoped_ledger("shop")
     require_hidden(cluster, token, "/v1/accounts/7")
     amounts = [MAX_AMOUNT - HIDDEN_AMOUNT, MAX_AMOUNT - HIDDEN_AMOUNT + 1]
@@ -34,8 +34,8 @@ def test_refusal_does_not_depend_on_a_hidden_balance():
     check_promise(reasons[0] == reasons[1], f"the amounts {amounts} got the reasons {reasons}")
 
 
-@pytest.mark.known_bug("clocks-5")
 def test_repeated_settlement_key_reveals_no_hidden_amount():
+    """clocks-5"""
     cluster, token = start_scoped_ledger("global")
     hold = build_hold(7, HIDDEN_AMOUNT, to="8")
     parents = {"voids": hold, "captures": hold}
@@ -54,8 +54,8 @@ def test_repeated_settlement_key_reveals_no_hidden_amount():
     check_promise(not leaks, f"expected no amount, got {leaks}")
 
 
-@pytest.mark.known_bug("scopes-13")
 def test_cancel_reveals_no_hidden_outcome():
+    """scopes-13"""
     cluster, token = start_scoped_ledger("global")
     sweep = {"id": "sweep", "type": "sweep", "from": "7", "to": "8", "asset": 1}
     cluster.commit_operations([sweep])

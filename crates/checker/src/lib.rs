@@ -159,8 +159,12 @@ impl Checker {
                 (outcomes.get_operation(decision.index), decision.refusal, decision.amount)
             };
             let versions = activations.iter().filter(|entry| entry.1 <= block).map(|entry| entry.0);
-            let has_netting = versions.max().map(|version| version > 1);
-            ledger.replay_block(block, has_netting, decisions.iter().map(get_entry), &mut report);
+            ledger.replay_block(
+                block,
+                versions.max(),
+                decisions.iter().map(get_entry),
+                &mut report,
+            );
         }
         reads.check_reads_before(None, &mut ledger, &mut report);
         for (blocks, max_delay_micros) in expiry_bounds {

@@ -77,7 +77,18 @@ fn find_possible_refusals(
         Body::Settlement(ref settlement) => {
             add_settlement_refusals(ledger, changes, settlement, &mut refusals)
         }
-        _ => add_delta_refusals(ledger, changes, &Deltas::from_request(body), true, &mut refusals),
+        _ => {
+            // A sweep fails for no limit, and always names its lowest account.
+            let is_sweep = matches!(body, Body::Sweep(_));
+            let order = if is_sweep { Some(false) } else { changes.names_debits_first };
+            add_delta_refusals(
+                ledger,
+                changes,
+                &Deltas::from_request(body),
+                (true, order),
+                &mut refusals,
+            )
+        }
     }
     if let Body::Hold(hold) = body {
         let may_be_invalid = evaluate_expiry(hold.expiry, changes.time).may_be_invalid;
@@ -128,7 +139,13 @@ fn add_settlement_refusals(
         let Ok(legs) = parent.plan_legs(action) else { continue };
         let has_max_count = last.settlement_count >= MAX_SETTLEMENT_COUNT;
         refusals.add_if(has_max_count && !parent.is_exhausted_by(&legs), TooManySettlements, None);
-        add_delta_refusals(ledger, changes, &parent.collect_deltas(&legs), is_exact, refusals);
+        add_delta_refusals(
+            ledger,
+            changes,
+            &parent.collect_deltas(&legs),
+            (is_exact, changes.names_debits_first),
+            refusals,
+        );
     }
 }
 
@@ -137,16 +154,30 @@ fn add_delta_refusals(
     ledger: &Ledger,
     changes: &BlockChanges,
     deltas: &Deltas,
-    is_exact: bool,
+    (is_exact, names_debits_first): (bool, Option<bool>),
     refusals: &mut Refusals,
 ) {
     refusals.add_if(!deltas.sides.is_empty(), Contended, None);
-    // A refusal names the lowest failing key, so none above a key that certainly failed.
+    // Each possible failure, and whether its delta certainly failed for this reason or an earlier one.
+    let mut failures = Vec::new();
     for &delta in deltas.sides.iter().filter(|delta| !ledger.is_unchecked(delta.account)) {
         let freed_amount = deltas.get_freed_amount(delta.account, delta.side);
-        let add_reason = |reason| refusals.add_if(true, reason, Some(delta.account));
+        let add_reason = |reason| failures.push((delta, reason, false));
         if check_delta(ledger, changes, delta, freed_amount, add_reason) && is_exact {
-            break;
+            failures.last_mut().into_iter().for_each(|failure| failure.2 = true);
+        }
+    }
+    // A refusal names the lowest failing key, so none above a key that certainly failed.
+    for is_ranked in [false, true].into_iter().filter(|&it| names_debits_first != Some(!it)) {
+        let get_order = |&(delta, reason, _): &(Delta, RefusalReason, bool)| {
+            let is_credit = is_ranked && delta.side == Side::Credit;
+            let is_limit = ![AccountNotFound, AssetMismatch, AccountFrozen].contains(&reason);
+            (is_credit, is_credit && is_limit, delta)
+        };
+        let limit = failures.iter().filter(|failure| failure.2).map(get_order).min();
+        for failure in &failures {
+            let is_possible = limit.is_none_or(|limit| get_order(failure) <= limit);
+            refusals.add_if(is_possible, failure.1, Some(failure.0.account));
         }
     }
 }

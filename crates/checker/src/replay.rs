@@ -37,6 +37,8 @@ pub struct BlockChanges {
     pub time: BlockTime,
     /// `None` if the history does not name the block's rules version.
     pub has_netting: Option<bool>,
+    /// Whether a refusal names a failing debit before a failing credit. `None` like `has_netting`.
+    pub names_debits_first: Option<bool>,
     pub created_accounts: HashSet<AccountId>,
     pub used_amounts: HashMap<(AccountId, Side), UsedAmounts>,
     pub held_amounts: HashMap<AccountId, HeldAmounts>,
@@ -117,14 +119,22 @@ impl Ledger {
     pub fn replay_block(
         &mut self,
         block: BlockNumber,
-        has_netting: Option<bool>,
+        rules_version: Option<u16>,
         outcomes: impl Iterator<Item = (Operation, Option<Refusal>, Option<u64>)> + Clone,
         report: &mut CheckReport,
     ) {
         report.block_count += 1;
         let time = self.times.find_time(block);
         self.cap_windows.begin_block(time);
-        let mut changes = BlockChanges { block, time, has_netting, ..BlockChanges::default() };
+        let has_netting = rules_version.map(|version| version > 1);
+        let names_debits_first = rules_version.map(|version| version > 5);
+        let mut changes = BlockChanges {
+            block,
+            time,
+            has_netting,
+            names_debits_first,
+            ..BlockChanges::default()
+        };
         let commits =
             outcomes.clone().filter(|outcome| outcome.1.is_none()).map(|outcome| outcome.0);
         // Creations and updates govern the payments of their own block.

@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_protocol::client::OperationResult;
-use mergeledger_types::{Body, BodyView, Refusal, RefusalReason, StoredOperation};
+use mergeledger_protocol::rules::RulesVersion;
+use mergeledger_types::{
+    ActorId, Actors, Body, BodyView, PaymentId, Refusal, RefusalReason, Scope, StoredOperation,
+};
 
 use crate::BlockInput;
 use crate::hash::HashSeed;
@@ -21,6 +24,62 @@ use crate::worklist::{Disposition, Position, Worklist};
 
 pub const ID_CONFLICT: OperationResult =
     OperationResult::Refused(Refusal { reason: RefusalReason::IdConflict, account: None });
+
+/// Says which scope filters the result of a repeat.
+#[derive(Clone, Copy)]
+pub struct RepeatFilter<'a> {
+    pub actors: &'a Actors,
+    pub rules_version: RulesVersion,
+}
+
+impl<'a> RepeatFilter<'a> {
+    /// Returns the scope of `actor`, if it may hide the result of another actor's operation with `id`.
+    fn find_scope(self, id: PaymentId, actor: ActorId, first_actor: ActorId) -> Option<&'a Scope> {
+        let applies = self.rules_version >= RulesVersion::PROTOCOL_6 && actor != first_actor;
+        self.actors.find_filtering_scope(actor).filter(|scope| applies && !scope.owns_id(id))
+    }
+
+    /// Returns the result of an operation with `body` whose ID has the record `first`.
+    pub fn compute_result(
+        self,
+        body: BodyView,
+        actor: ActorId,
+        first: &StoredOperation,
+    ) -> OperationResult {
+        match self.compare_with_stored(body, actor, first) {
+            Disposition::Replayed(outcome) => OperationResult::Replayed(outcome),
+            Disposition::Refused(refusal) => OperationResult::Refused(refusal),
+            _ => ID_CONFLICT,
+        }
+    }
+
+    fn compare_with_stored(
+        self,
+        body: BodyView,
+        actor: ActorId,
+        first: &StoredOperation,
+    ) -> Disposition {
+        let (first_body, cancel) =
+            (BodyView::from(&first.operation.body), BodyView::Other(&Body::Cancel));
+        let scope = self.find_scope(first.operation.id, actor, first.actor);
+        match scope.map_or(Ok(first.outcome), |scope| scope.filter_repeat(body, first)) {
+            Err(reason) => Disposition::Refused(Refusal { reason, account: None }),
+            Ok(outcome)
+                if body.is_same_request(first_body) || body == cancel || first_body == cancel =>
+            {
+                Disposition::Replayed(outcome)
+            }
+            Ok(_) => Disposition::IdConflict,
+        }
+    }
+
+    /// Returns the disposition of a cancel whose target at `first` has no record yet. Only that record
+    /// can be filtered, so the cancel's writer may have to check it again.
+    fn compare_cancel(self, id: PaymentId, actors: [ActorId; 2], first: Position) -> Disposition {
+        let scope = self.find_scope(id, actors[0], actors[1]);
+        scope.map_or(Disposition::Repeats(first), |_| Disposition::Skipped)
+    }
+}
 
 /// Its positions are indices of the input, as if the deferred queue were empty.
 pub struct Deduplication {
@@ -41,6 +100,7 @@ pub fn deduplicate_operations(
     seed: HashSeed,
 ) -> Deduplication {
     let (operations, rows) = (&input.operations, input.operations.get_rows());
+    let filter = RepeatFilter { actors: &input.actors, rules_version: input.rules_version };
     let mut first_ids = IdSet::with_candidates(rows.iter().map(|row| row.id).collect(), seed);
     let mut admitted = Vec::with_capacity(rows.len());
     let (mut dispositions, mut cancels, mut unresolved_indices) =
@@ -57,7 +117,9 @@ pub fn deduplicate_operations(
             && *hit_index == index
         {
             stored = later_hits;
-            dispositions.push((index, compare_with_stored(operations.get_body(row), first)));
+            let actor = operations.get_actor(index as usize);
+            dispositions
+                .push((index, filter.compare_with_stored(operations.get_body(row), actor, first)));
         } else if earlier_ids.iter().any(|ids| ids.contains_id(row.id)) {
             unresolved_indices.push(index);
             if row.id.is_settlement() {
@@ -82,8 +144,11 @@ pub fn deduplicate_operations(
     let cancelled =
         Disposition::Refused(Refusal { reason: RefusalReason::Cancelled, account: None });
     for index in cancels {
-        dispositions
-            .push((index, first_ids.find_or_insert(index).map_or(cancelled, Disposition::Repeats)));
+        let disposition = first_ids.find_or_insert(index).map_or(cancelled, |first| {
+            let actors = [index, first].map(|it| operations.get_actor(it as usize));
+            filter.compare_cancel(rows[index as usize].id, actors, first)
+        });
+        dispositions.push((index, disposition));
     }
     Deduplication { admitted, unresolved_indices, dispositions, first_ids }
 }
@@ -95,7 +160,7 @@ pub fn resolve_repeats(
     worklist: Worklist,
     unresolved_indices: &[u32],
     stored: &[(u32, StoredOperation)],
-    seed: HashSeed,
+    (seed, filter): (HashSeed, RepeatFilter),
     dispositions: &mut Vec<(Position, Disposition)>,
 ) -> Vec<Position> {
     if unresolved_indices.is_empty() {
@@ -105,14 +170,15 @@ pub fn resolve_repeats(
     let (mut stored, mut admitted) = (stored.iter().peekable(), BTreeMap::new());
     for (list_position, &index) in (0..).zip(unresolved_indices) {
         let position = worklist.get_queue_length() + index;
-        let item = worklist.get_item(position);
+        let (item, actor) = (worklist.get_item(position), worklist.input.get_actor(index as usize));
         if let Some((_, first)) = stored.next_if(|hit| hit.0 == list_position) {
             #[cfg(feature = "planted-bugs")]
             if is_planted(PlantedBug::UnfinishedKeyStaysUnused) && item.row.id.is_settlement() {
                 admitted.insert(item.row.id, position);
                 continue;
             }
-            dispositions.push((position, compare_with_stored(item.get_body(), first)));
+            dispositions
+                .push((position, filter.compare_with_stored(item.get_body(), actor, first)));
             continue;
         }
         let id = item.row.id;
@@ -123,7 +189,13 @@ pub fn resolve_repeats(
             );
             *admitted.entry(id).or_insert(position)
         });
-        if first != position {
+        if first != position && item.get_other_body() == Some(&Body::Cancel) {
+            let (table, first_index) = worklist.locate_position(first);
+            dispositions.push((
+                position,
+                filter.compare_cancel(id, [actor, table.get_actor(first_index)], first),
+            ));
+        } else if first != position {
             let first_body = worklist.get_item(first).get_body();
             dispositions.push((position, compare_with_first(item.get_body(), first_body, first)));
         }
@@ -131,29 +203,11 @@ pub fn resolve_repeats(
     admitted.into_values().collect()
 }
 
-/// Returns the result of an operation with `body` whose ID has the record `first`.
-pub fn compute_repeat_result(body: BodyView, first: &StoredOperation) -> OperationResult {
-    match compare_with_stored(body, first) {
-        Disposition::Replayed(outcome) => OperationResult::Replayed(outcome),
-        _ => ID_CONFLICT,
-    }
-}
-
 pub fn compare_with_first(body: BodyView, first_body: BodyView, first: Position) -> Disposition {
     if body.is_same_request(first_body) || body == BodyView::Other(&Body::Cancel) {
         Disposition::Repeats(first)
     } else if first_body.get_settlement().is_some() {
         Disposition::Contests(first)
-    } else {
-        Disposition::IdConflict
-    }
-}
-
-fn compare_with_stored(body: BodyView, first: &StoredOperation) -> Disposition {
-    let (first_body, cancel) =
-        (BodyView::from(&first.operation.body), BodyView::Other(&Body::Cancel));
-    if body.is_same_request(first_body) || body == cancel || first_body == cancel {
-        Disposition::Replayed(first.outcome)
     } else {
         Disposition::IdConflict
     }

@@ -1,5 +1,6 @@
 //! Bounded deltas: what a payment asks of each account, and what an account allows.
 
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{Account, AccountId, AssetId, Body, BodyView, Leg, RefusalReason};
 use serde::{Deserialize, Serialize};
 
@@ -176,12 +177,25 @@ impl Cap {
     }
 }
 
-/// A refusal names the lowest failing key in this order.
+/// Among those of equal [`Key::rank_failure`], a refusal names the lowest failing key in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub account: AccountId,
     pub side: Side,
     pub asset: AssetId,
+}
+
+impl Key {
+    /// A refusal names a failure of the lowest rank. So it shows whether an amount fits a payee's limits
+    /// only for a payment that has the funds, and that names no payee which refuses every amount.
+    pub fn rank_failure(self, reason: RefusalReason, rules_version: RulesVersion) -> u8 {
+        use RefusalReason::{AccountFrozen, AccountNotFound, AssetMismatch};
+        match reason {
+            _ if self.side == Side::Debit || rules_version < RulesVersion::PROTOCOL_6 => 0,
+            AccountNotFound | AssetMismatch | AccountFrozen => 1,
+            _ => 2,
+        }
+    }
 }
 
 /// One payment's gross amount for one key. The sum of 16 legs can exceed 64 bits.

@@ -9,7 +9,7 @@ use mergeledger_types::{
 };
 
 use crate::cap_window::{CapWindow, CapWindowChange};
-use crate::deduplication::{Deduplication, resolve_repeats};
+use crate::deduplication::{Deduplication, RepeatFilter, resolve_repeats};
 use crate::effects::{Decisions, EffectsFormat, Supply, SupplyByAsset};
 use crate::inbox::Inbox;
 use crate::input_checksum::compute_input_checksum;
@@ -152,8 +152,10 @@ impl StagedBlock {
                 }
             }
         }
-        let seed = self.options.seed;
-        let admitted = resolve_repeats(worklist, unresolved_indices, stored, seed, dispositions);
+        let ExecutionOptions { seed, rules_version, .. } = self.options;
+        let filter = RepeatFilter { actors: &self.actors, rules_version };
+        let admitted =
+            resolve_repeats(worklist, unresolved_indices, stored, (seed, filter), dispositions);
         self.planned_positions.extend(admitted);
         self.planned_positions.sort_unstable();
     }

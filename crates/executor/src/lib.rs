@@ -73,7 +73,7 @@ use mergeledger_types::{
 };
 
 pub use checkpoint::CheckpointEncoder;
-pub use deduplication::compute_repeat_result;
+pub use deduplication::RepeatFilter;
 pub use digest::{EffectsLink, are_effects_intact};
 pub use hash::HashSeed;
 pub use id_set::IdSet;

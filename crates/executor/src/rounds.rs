@@ -144,7 +144,7 @@ fn handle_grants(input: StepInput) -> Result<Outbox, DecodeError> {
     dispositions.retain(|entry| entry.1 != Disposition::Deferred);
     let renewed = requester.renewed.take();
     let Exclusions { mut undecided, limited, refused_links: mut released_links } =
-        decide_payments(requester, renewed, inbox, dispositions)?;
+        decide_payments(requester, renewed, inbox, options.rules_version, dispositions)?;
     let is_last_pass = step / ROUND_COUNT + 1 == options.max_pass_count;
     if is_last_pass || !options.has_renewals() {
         released_links.extend(undecided.payments.iter().flat_map(|payment| payment.links.clone()));

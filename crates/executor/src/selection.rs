@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use mergeledger_protocol::DecodeError;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::Refusal;
 
 use crate::combiner::CombinedDemands;
@@ -45,6 +46,7 @@ pub fn decide_payments(
     requester: &mut Requester,
     renewed: Option<RenewedPayments>,
     inbox: &Inbox,
+    rules_version: RulesVersion,
     dispositions: &mut Vec<(Position, Disposition)>,
 ) -> Result<Exclusions, DecodeError> {
     renewed.iter().for_each(|renewed| renewed.prefetch_links(&requester.demands));
@@ -80,7 +82,7 @@ pub fn decide_payments(
     for index in selection.commit_payments() {
         let payment = &selection.payments[index as usize];
         let (position, links) = (payment.position, payment.links.clone());
-        match selection.compute_tier(payment) {
+        match selection.compute_tier(payment, rules_version) {
             Ok(tier) => exclusions.undecided.push_payment(position, links, tier),
             Err(refusal) => {
                 dispositions.push((position, Disposition::Refused(refusal)));
@@ -288,7 +290,11 @@ impl<'a> Selection<'a> {
 
     /// Returns the tier of an excluded payment in the next pass, or its refusal.
     #[inline(always)]
-    fn compute_tier(&self, payment: &Payment) -> Result<Tier, Refusal> {
+    fn compute_tier(
+        &self,
+        payment: &Payment,
+        rules_version: RulesVersion,
+    ) -> Result<Tier, Refusal> {
         let (mut tier, mut first_failure) = (Tier::FIRST, None);
         for delta in get_slice(&self.deltas, &payment.deltas) {
             let side = Side::from_low_bit(delta.grant_index.into());
@@ -297,12 +303,14 @@ impl<'a> Selection<'a> {
             {
                 Ok(delta_tier) => tier = tier.max(delta_tier),
                 Err(reason) => {
-                    let failure = (self.demands.keys[delta.demand_index as usize].to_key(), reason);
+                    let key = self.demands.keys[delta.demand_index as usize].to_key();
+                    let failure = (key.rank_failure(reason, rules_version), key, reason);
                     first_failure = Some(first_failure.map_or(failure, |first| failure.min(first)));
                 }
             }
         }
-        first_failure
-            .map_or(Ok(tier), |(key, reason)| Err(Refusal { reason, account: Some(key.account) }))
+        first_failure.map_or(Ok(tier), |(_, key, reason)| {
+            Err(Refusal { reason, account: Some(key.account) })
+        })
     }
 }

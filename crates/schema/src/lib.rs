@@ -16,7 +16,7 @@ pub use asset::{find_asset, format_major_units};
 pub use id::{MAX_ID_BYTES, OperationId, parse_account_id};
 pub use integer::{Decimal, Integer, parse_amount, parse_integer, parse_reference};
 pub use operation_type::OperationType;
-pub use text::{escape_controls, escape_formula, quote_text};
+pub use text::{escape_controls, escape_formula, quote_text, unescape_formula};
 pub use time::{format_timestamp, parse_timestamp};
 
 /// Why one value was rejected.

@@ -27,8 +27,60 @@ pub fn escape_controls(text: &str) -> Cow<'_, str> {
     text.chars().map(escape_character).collect()
 }
 
-/// Keeps a CSV field from running as a formula when a spreadsheet opens the file.
+/// A spreadsheet that splits a comma-separated file at one of these ignores the quotes around a field.
+const CELL_SEPARATORS: [char; 5] = [';', '|', '\t', '\r', '\n'];
+
+/// Keeps a CSV field from running as a formula when a spreadsheet opens the file, with any delimiter.
 pub fn escape_formula(text: Cow<'_, str>) -> Cow<'_, str> {
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
-    if is_formula || text.starts_with(['\t', '\r']) { format!("'{text}").into() } else { text }
+    let needs_prefix = is_formula(&text) || text.starts_with(['\t', '\r']);
+    if !needs_prefix && !text.contains(CELL_SEPARATORS) {
+        return text;
+    }
+    let mut escaped = String::from(if needs_prefix { "'" } else { "" });
+    for (index, character) in text.char_indices() {
+        escaped.push(character);
+        // A formula that has a quote already gets another, so that the escape can be reversed.
+        if CELL_SEPARATORS.contains(&character)
+            && is_formula(text[index + 1..].trim_start_matches('\''))
+        {
+            escaped.push('\'');
+        }
+    }
+    escaped.into()
+}
+
+/// Reverses [`escape_formula`] for a text that did not start with a quote.
+pub fn unescape_formula(text: &str) -> String {
+    let is_escape = |index: usize| {
+        text[..index].ends_with(CELL_SEPARATORS)
+            && text[index..].starts_with('\'')
+            && is_formula(text[index..].trim_start_matches('\''))
+    };
+    let characters = text.char_indices().filter(|&(index, _)| !is_escape(index));
+    characters.map(|(_, character)| character).skip_while(|&it| it == '\'').collect()
+}
+
+fn is_formula(cell: &str) -> bool {
+    let is_padding = |it: char| it == '"' || it.is_whitespace() && !CELL_SEPARATORS.contains(&it);
+    cell.trim_start_matches(is_padding).starts_with(['=', '+', '-', '@'])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn formula_after_any_delimiter_is_escaped_reversibly() {
+        let cases = [
+            ("=1", "'=1"),
+            ("Rent;=2+5;May", "Rent;'=2+5;May"),
+            ("a| \"@b\t-c\n+d", "a|' \"@b\t'-c\n'+d"),
+            ("a;'=b", "a;''=b"),
+            ("a;'b; c-d", "a;'b; c-d"),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(escape_formula(text.into()), expected);
+            assert_eq!(unescape_formula(expected), text);
+        }
+    }
 }

@@ -60,6 +60,11 @@ impl Actors {
         Some(&actor.scope).filter(|scope| scope.has_ranges())
     }
 
+    /// Returns the scope of `id`, if some records are hidden from it.
+    pub fn find_filtering_scope(&self, id: ActorId) -> Option<&Scope> {
+        self.find_actor(id).map(|actor| &actor.scope).filter(|scope| !scope.can_read_all())
+    }
+
     /// Returns the scope of a certificate. It is `None` for a scoped one that is revoked or not recorded.
     pub fn find_certificate_scope(&self, principal: &Principal) -> Option<Scope> {
         principal.find_role().map(Scope::from).or_else(|| {

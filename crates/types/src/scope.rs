@@ -173,6 +173,17 @@ impl Scope {
         settlement: &Settlement,
         now_micros: u64,
     ) -> Result<Legs, RefusalReason> {
+        self.check_settlement(state, settlement, now_micros)?;
+        state.plan_settlement(settlement, now_micros)
+    }
+
+    /// The part of [`Self::plan_settlement`] that depends on no remainder.
+    pub fn check_settlement(
+        &self,
+        state: &ParentState,
+        settlement: &Settlement,
+        now_micros: u64,
+    ) -> Result<(), RefusalReason> {
         let payee = state.hold.and_then(|hold| hold.to);
         let mut accounts = state.legs.iter().flat_map(|leg| [leg.source, leg.payer]).chain(payee);
         if !self.is_party(settlement.parent, |is_own| accounts.any(|id| is_own(&id))) {
@@ -209,7 +220,7 @@ impl Scope {
         if !is_permitted || is_capture && !self.credit_accounts.contains(legs[0].to) {
             return Err(RefusalReason::AccountNotPermitted);
         }
-        state.plan_settlement(settlement, now_micros)
+        Ok(())
     }
 
     /// Returns whether `ledger_id` is in a namespace that only this credential and its peers have.

@@ -5,8 +5,8 @@
 
 use crate::{
     AccountId, Action, AssetId, Body, BodyView, DecidedBlock, Denial, Hold, Leg, MAX_LEG_COUNT,
-    OperationTable, ParentLeg, PaymentSettlements, RecordView, Scope, SettlementAction,
-    StoredOperation, Sweep,
+    OperationTable, Outcome, ParentLeg, ParentState, PaymentSettlements, RecordView, Refusal,
+    RefusalReason, Scope, Settlement, SettlementAction, StoredOperation, Sweep,
 };
 
 impl ParentLeg {
@@ -68,17 +68,19 @@ impl Scope {
                             *leg = ParentLeg::HIDDEN;
                         }
                     }
-                    if let Some(hold) = &mut state.hold {
-                        hold.to.take_if(|_| state.legs[0] == ParentLeg::HIDDEN);
+                    if let Some(hold) = &mut state.hold
+                        && state.legs[0] == ParentLeg::HIDDEN
+                    {
+                        (hold.to, hold.placed_at_micros, hold.expires_at_micros) = (None, 0, 0);
                     }
                 }
                 // The request repeats the payee and the amounts of legs. A refusal has no actual ones.
                 let legs = stored.actual_legs.as_deref().unwrap_or_default();
                 match &mut settlement.action {
-                    SettlementAction::Capture { portion, to, extra_legs, .. } => {
+                    SettlementAction::Capture { portion, to, extra_legs, release_remainder } => {
                         extra_legs.retain(|leg| is_visible(leg));
                         if !is_own && !legs.first().is_some_and(is_visible) {
-                            portion.amount = None;
+                            (portion.amount, *release_remainder) = (None, false);
                             to.take_if(|&mut to| !self.can_read_account(to));
                         }
                     }
@@ -100,6 +102,54 @@ impl Scope {
         }
         stored.outcome = record.get_outcome(stored.outcome.get_block());
         Some(stored)
+    }
+
+    /// Returns the outcome that a caller may get for an operation with `body`, whose ID has the record
+    /// `first` of another actor. An error is the refusal that a settlement would get with an unused ID.
+    ///
+    /// Any other request than a cancel or a settlement states its accounts, which the scope permits.
+    pub fn filter_repeat(
+        &self,
+        body: BodyView,
+        first: &StoredOperation,
+    ) -> Result<Outcome, RefusalReason> {
+        let (outcome, is_cancel) = (first.outcome, body == BodyView::Other(&Body::Cancel));
+        if !is_cancel && body.get_settlement().is_none() {
+            return Ok(outcome);
+        }
+        let visible = self.filter_record(first.clone());
+        // The outcome has the amount of the first leg.
+        if let Some(visible) = &visible
+            && (visible.hidden_leg_mask & 1 == 0 || outcome.get_amount().is_none())
+        {
+            return Ok(if outcome.get_refusal().is_some() { visible.outcome } else { outcome });
+        }
+        let (Some(settlement), Some(stored)) =
+            (body.get_settlement(), first.to_view().body.get_settlement())
+        else {
+            let cancelled = Refusal { reason: RefusalReason::Cancelled, account: None };
+            return Ok(Outcome::new(
+                outcome.get_block(),
+                outcome.get_refusal().and(Some(cancelled)),
+            ));
+        };
+        let state = stored.parent_state.as_ref().ok_or(RefusalReason::PaymentNotFound)?;
+        // A caller that may make the stored request has the right to its outcome, and to a conflict.
+        let denial = self.find_denial(state, stored).and(self.find_denial(state, settlement));
+        denial.map_or(Ok(outcome), Err)
+    }
+
+    /// Returns the refusal that keeps this scope from making `settlement` at any time.
+    pub fn find_denial(
+        &self,
+        state: &ParentState,
+        settlement: &Settlement,
+    ) -> Option<RefusalReason> {
+        if settlement.action == SettlementAction::Expire {
+            return Some(RefusalReason::AccountNotPermitted);
+        }
+        let reason = self.check_settlement(state, settlement, 0).err();
+        reason.filter(|reason| reason.leaves_id_unused())
     }
 
     pub fn filter_block(&self, decided: &DecidedBlock) -> DecidedBlock {

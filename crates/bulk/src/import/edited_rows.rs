@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use foldhash::HashMap;
 use mergeledger_client::{Client, Consistency};
-use mergeledger_schema::{OperationId, quote_text};
+use mergeledger_schema::{OperationId, quote_text, unescape_formula};
 use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
 use super::settlement_log::{LogRow, read_log};
@@ -144,8 +144,8 @@ pub(super) async fn check_previous_results<R: Record>(
         let (mut candidates, mut candidate_count) = (Candidates::new(), 0);
         // A killed run can leave an incomplete last row.
         while let Ok(Some(row)) = reader.read_row() {
-            // The quote escapes a formula, and starts no valid ID.
-            let id = row.get_text(0).unwrap_or_default().trim_start_matches('\'');
+            // No valid ID starts with a quote.
+            let id = &unescape_formula(row.get_text(0).unwrap_or_default());
             if let (Ok(Some(line)), Ok(Some(block))) = (row.parse_integer(1), row.parse_integer(2))
                 && (1..=last_block.0).contains(&block)
                 && contains_key::<R>(new_keys, id)

@@ -275,8 +275,11 @@ impl Planner {
     /// Gives the sweep a stage of its own on each account whose state determines its amount.
     fn plan_sweep(&mut self, sweep: &Sweep) -> Prediction {
         let deltas = collect_deltas(&sweep.to_leg(1).into());
-        let find_freeze =
-            |delta| self.check_limits(delta).filter(|it| it.reason == RefusalReason::AccountFrozen);
+        let find_freeze = |delta| {
+            self.check_limits(delta)
+                .map(|it| it.1)
+                .filter(|it| it.reason == RefusalReason::AccountFrozen)
+        };
         let refusal =
             deltas.iter().find_map(|it| self.check_account(it).or_else(|| find_freeze(it)));
         if refusal.is_some() {
@@ -328,7 +331,12 @@ impl Planner {
         if let Some(refusal) = deltas.iter().find_map(|delta| self.check_account(delta)) {
             return Prediction { refusal: Some(refusal), ..Prediction::default() };
         }
-        if let Some(refusal) = deltas.iter().find_map(|delta| self.check_limits(delta)) {
+        let failures = deltas.iter().filter_map(|delta| self.check_limits(delta));
+        // Like the ledger, it names a debit first, and a payee's freeze before a payee's limit.
+        let get_rank = |&(side, refusal): &(usize, Refusal)| {
+            (side, side == CREDIT && refusal.reason != RefusalReason::AccountFrozen)
+        };
+        if let Some((_, refusal)) = failures.min_by_key(get_rank) {
             let stage = self.schedule_refusal(deltas, min_stages.refusal);
             return Prediction { stage, refusal: Some(refusal), ..Prediction::default() };
         }
@@ -415,11 +423,11 @@ impl Planner {
         Some(Refusal { reason, account: Some(delta.account) })
     }
 
-    /// Returns the refusal, if a limit refuses `delta` in file order.
-    fn check_limits(&self, delta: &Delta) -> Option<Refusal> {
+    /// Returns the side and the refusal, if a limit refuses `delta` in file order.
+    fn check_limits(&self, delta: &Delta) -> Option<(usize, Refusal)> {
         let amounts = delta.compute_margin_amounts(self.is_netted);
         let sides = &self.accounts[&delta.account].sides;
-        let reason = delta.iter_sides().find_map(|side| {
+        let find_reason = |side: usize| {
             let (plan, [margin_reason, cap_reason]) = (&sides[side], REASONS[side]);
             if plan.is_frozen {
                 Some(RefusalReason::AccountFrozen)
@@ -433,8 +441,10 @@ impl Planner {
                 (plan.period.remaining_count == Some(0))
                     .then_some(RefusalReason::PeriodCountExceeded)
             }
-        })?;
-        Some(Refusal { reason, account: Some(delta.account) })
+        };
+        let (side, reason) =
+            delta.iter_sides().find_map(|side| Some((side, find_reason(side)?)))?;
+        Some((side, Refusal { reason, account: Some(delta.account) }))
     }
 
     /// Applies a delta that passed `check_limits`, and returns the first stage that is safe for it.
@@ -535,7 +545,7 @@ pub(super) fn iter_accounts(body: &Body) -> impl Iterator<Item = AccountId> + us
     accounts.into_iter()
 }
 
-/// Sorts by account, because a refusal names the lowest account that fails.
+/// Sorts by account, because a refusal names the lowest account that fails in the same way.
 fn collect_deltas(body: &Body) -> SmallVec<[Delta; 4]> {
     let mut deltas = SmallVec::<[Delta; 4]>::new();
     for Posting { account, amount, asset, .. } in iter_postings(body.into(), None) {

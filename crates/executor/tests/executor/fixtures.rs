@@ -6,7 +6,7 @@ use mergeledger_types::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::generators::{generate_released_scenario, generate_scenario};
-use crate::hold_properties::execute_scenario;
+use crate::hold_properties::execute_scenario_under;
 use crate::operations::*;
 use crate::row::{BlockReport, Row};
 
@@ -72,7 +72,7 @@ fn random_wallet_blocks_of_rules_5_have_the_released_effects() {
             hash = effects.fold(hash, |hash, bytes| xxh3_64_with_seed(bytes, hash));
         }
     }
-    for (_, blocks) in (0..100).map(execute_scenario) {
+    for (_, blocks) in (0..100).map(|seed| execute_scenario_under(RulesVersion(5), seed)) {
         let effects = blocks.iter().flat_map(|it| &it.report.finished).map(|it| &it.effects);
         hash = effects.fold(hash, |hash, bytes| xxh3_64_with_seed(bytes, hash));
     }

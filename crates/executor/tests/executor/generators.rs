@@ -31,7 +31,10 @@ impl Scenario {
     }
 
     pub fn create_reference(&self) -> Reference {
-        Reference::new(ShardCount(self.shard_count), self.first_netting_block, self.clock)
+        let mut reference =
+            Reference::new(ShardCount(self.shard_count), self.first_netting_block, self.clock);
+        reference.names_debits_first = self.rules_version >= RulesVersion::PROTOCOL_6;
+        reference
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mergeledger_executor::*;
 use mergeledger_protocol::client::OperationResult;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
@@ -116,8 +117,12 @@ impl Generator {
 
 /// Blocks are an hour apart, and cross the end of a month. The last ones have no operations.
 pub fn execute_scenario(seed: u64) -> (Row, Vec<ExecutedBlock>) {
+    execute_scenario_under(RulesVersion::LATEST, seed)
+}
+
+pub fn execute_scenario_under(version: RulesVersion, seed: u64) -> (Row, Vec<ExecutedBlock>) {
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut row = Row::new(*[1, 2, 7].choose(&mut rng).unwrap());
+    let mut row = Row::new(*[1, 2, 7].choose(&mut rng).unwrap()).use_rules_version(version);
     row.clock = Clock {
         origin_micros: MONTH_START_MICROS - 7 * HOUR_MICROS,
         interval_micros: HOUR_MICROS + 1,

@@ -230,9 +230,15 @@ impl Reference {
             let payment = payments[index].clone();
             let get_ratio =
                 |(&limit, amount): (&Limit, &u128)| self.get_unused_amount(limit, used) / amount;
-            if let Some((&(key, _, reason), _)) =
-                amounts.iter().find(|&entry| get_ratio(entry) == 0)
-            {
+            let get_rank = |&(key, _, reason): &Limit| {
+                let is_credit = key.1 && self.names_debits_first;
+                (
+                    is_credit,
+                    is_credit && ![AccountNotFound, AssetMismatch, AccountFrozen].contains(&reason),
+                )
+            };
+            let failures = amounts.iter().filter(|&entry| get_ratio(entry) == 0);
+            if let Some((key, _, reason)) = failures.map(|entry| *entry.0).min_by_key(get_rank) {
                 self.record_outcome(
                     payment.operation,
                     Some(Refusal { reason, account: Some(key.0) }),

@@ -27,6 +27,7 @@ pub struct Payment {
 pub struct Reference {
     shard_count: ShardCount,
     first_netting_block: BlockNumber,
+    pub names_debits_first: bool,
     clock: Clock,
     pub block: BlockNumber,
     /// The IDs that the newest block decided. With netting, a serial ledger agrees in this order.
@@ -89,6 +90,7 @@ impl Reference {
         Self {
             shard_count,
             first_netting_block,
+            names_debits_first: true,
             clock,
             block,
             serial_order,

@@ -219,6 +219,26 @@ fn refusal_names_the_lowest_failing_key_and_its_first_reason() {
     check_blocks(&[&block], &[100, 100, 0]);
 }
 
+/// scopes-17
+#[test]
+fn refusal_names_a_debit_first_and_a_limit_of_a_payee_last() {
+    let ceiling = expect_refusal(CeilingExceeded, 0);
+    for (version, expected) in [
+        (RulesVersion::WALLET, [ceiling; 2]),
+        (
+            RulesVersion::LATEST,
+            [expect_refusal(InsufficientFunds, 2), expect_refusal(AccountNotFound, 9)],
+        ),
+    ] {
+        let block = [
+            (1, build_update(0, |patch| patch.ceiling = Some(110)), COMMITTED),
+            (2, build_payment(2, 0, 50), expected[0]),
+            (3, build_transfer(&[(1, 0, 50), (1, 9, 1)]), expected[1]),
+        ];
+        check_blocks_under(version, &[&block], &[100, 100, 0]);
+    }
+}
+
 #[test]
 fn account_operations_follow_their_rules() {
     let block = [
@@ -300,4 +320,80 @@ fn cancel_runs_last_and_its_tombstone_matches_any_content() {
         (2, build_mint(0, 1), expect_replay(2, cancelled)),
     ];
     check_blocks(&[&first_block, &second_block], &[90, 100, 10]);
+}
+
+/// Actor 1 may debit and read only account 2, and actor 2 is an admin.
+fn create_scoped_row() -> Row {
+    let mut row = Row::with_balances(1, &[100, 100, 0]);
+    let accounts: AccountSet = "2".parse().unwrap();
+    let scope =
+        Scope { debit_accounts: accounts.clone(), read_accounts: accounts, ..Role::Pay.into() };
+    (row.scopes, row.actor) = (vec![scope, Role::Admin.into()], ActorId(2));
+    row
+}
+
+/// scopes-13
+#[test]
+fn cancel_gets_only_the_details_that_its_scope_may_read() {
+    let mut row = create_scoped_row();
+    let sweep = Sweep::new(AccountId(0), AccountId(1), ASSET);
+    let bodies = [Body::Sweep(sweep), build_payment(0, 1, 101), build_payment(2, 1, 1)];
+    let operations = Vec::from_iter((1..).zip(bodies).map(|it| build_operation(it.0, it.1)));
+    let cancels = Vec::from_iter((1..=3).map(|id| build_operation(id, Body::Cancel)));
+    row.actors = [[ActorId(2); 3], [ActorId(1); 3]].concat();
+    let report = row.execute_block(&[operations, cancels.clone()].concat());
+    assert_eq!(report.finished[0].skipped_indices, [3, 4, 5]);
+
+    row.actors = vec![ActorId(1); 3];
+    let expected =
+        [COMMITTED, expect_refusal(Cancelled, None), expect_refusal(InsufficientFunds, 2)];
+    assert_eq!(row.execute_block(&cancels).results, expected.map(|it| expect_replay(2, it)));
+}
+
+/// clocks-5
+#[test]
+fn forbidden_settlement_gets_the_same_refusal_before_and_after_its_key_is_used() {
+    for (legs, reason) in
+        [(&[(0, 1, 7)][..], PaymentNotFound), (&[(0, 1, 7), (1, 2, 1)], AccountNotPermitted)]
+    {
+        let mut row = create_scoped_row();
+        let parent = build_operation(1, build_transfer(legs));
+        row.execute_block(std::slice::from_ref(&parent));
+        let refund =
+            Settlement::new(parent.id, PaymentId(1), SettlementAction::create_refund(None));
+        let refunds = [refund.into_operation()];
+        for actor in [1, 2, 1] {
+            row.actors = vec![ActorId(actor)];
+            let expected = match actor {
+                1 => expect_refusal(reason, None),
+                _ => Some(OperationResult::CommittedAmount(7)),
+            };
+            assert_eq!(row.execute_block(&refunds).results, [expected]);
+        }
+    }
+}
+
+/// scopes-5
+#[test]
+fn reader_of_a_fee_gets_no_detail_of_the_captured_hold() {
+    let filter_capture = |seconds, amount, release_remainder| {
+        let mut row = create_scoped_row();
+        let hold = build_operation(
+            1,
+            Body::Hold(Hold::new(AccountId(0), 50, ASSET, Expiry::AfterSeconds(seconds))),
+        );
+        let fee = Leg { from: AccountId(0), to: AccountId(2), amount: 1, asset: ASSET };
+        let action = SettlementAction::Capture {
+            portion: LegPortion { leg_index: Default::default(), amount: Some(amount) },
+            to: Some(AccountId(1)),
+            extra_legs: [fee].into_iter().collect(),
+            release_remainder,
+        };
+        let capture = Settlement::new(hold.id, PaymentId(1), action).into_operation();
+        row.execute_block(&[hold]);
+        row.execute_block(std::slice::from_ref(&capture));
+        let record = row.scopes[0].filter_record(row.history[&capture.id].clone()).unwrap();
+        (record.operation, record.outcome, record.actual_legs)
+    };
+    assert_eq!(filter_capture(60, 10, false), filter_capture(90, 20, true));
 }

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use mergeledger_executor::compute_repeat_result;
+use mergeledger_executor::RepeatFilter;
 use mergeledger_protocol::batch::decode_batches;
 use mergeledger_protocol::client::{OperationResult, Rejection};
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_storage::{Lookup, MemoryLookup, ShardStore, StorageError};
 use mergeledger_types::{Actors, BlockNumber, OperationTable, PaymentId};
 
@@ -195,9 +196,12 @@ impl IdCheckResult {
             return parts.into_iter().for_each(|part| self.add_new_part(part));
         }
         let mut results = vec![None; operations.len()];
+        let filter =
+            RepeatFilter { actors: &search.source.actors, rules_version: RulesVersion::LATEST };
         for (index, record) in &lookup.stored {
             let body = operations.get_body(&operations.get_rows()[*index as usize]);
-            results[*index as usize] = Some(compute_repeat_result(body, record));
+            let actor = operations.get_actor(*index as usize);
+            results[*index as usize] = Some(filter.compute_result(body, actor, record));
         }
         for &index in &lookup.unresolved_positions {
             results[index as usize] = Some(OperationResult::Deferred);

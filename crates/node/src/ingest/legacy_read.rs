@@ -9,6 +9,7 @@ use std::sync::Arc;
 use mergeledger_protocol::client::{OperationResult, Rejection, Response};
 use mergeledger_types::{
     BlockNumber, LegacyAnswer, LegacyCheck, LegacyQuery, PaymentId, Refusal, RefusalReason, Scope,
+    Settlement,
 };
 
 use super::BatchPart;
@@ -98,8 +99,14 @@ fn apply_checks(
         return None;
     }
     let (mut new_indices, mut stored_ids, mut results) = (Vec::new(), Vec::new(), Vec::new());
-    for (index, check) in (0..).zip(checks) {
+    let scope = actor.map(|it| &it.scope).filter(|scope| !scope.can_read_all());
+    let find_denial = |it: &Settlement| scope?.find_denial(it.parent_state.as_ref()?, it);
+    let denials = Vec::from_iter(operations.iter_settlements().map(find_denial));
+    for ((index, check), denial) in (0..).zip(checks).zip(denials) {
         let result = match check {
+            LegacyCheck::Repeat { .. } | LegacyCheck::Conflict if let Some(reason) = denial => {
+                OperationResult::Refused(Refusal { reason, account: None })
+            }
             LegacyCheck::New(state) => {
                 operations.set_parent_state(index as usize, state);
                 new_indices.push(index);

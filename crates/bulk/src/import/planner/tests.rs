@@ -27,7 +27,7 @@ impl SerialLedger {
         if starts_block {
             self.gross_amounts.clear();
         }
-        let mut next = self.clone();
+        let (mut next, mut failures) = (self.clone(), Vec::new());
         for (index, Account { id, balance, held, limits, period_usage, .. }) in
             next.accounts.iter_mut().enumerate()
         {
@@ -72,10 +72,14 @@ impl SerialLedger {
                     ),
                 ];
                 if let Some((_, reason)) = checks.into_iter().find(|check| amount > 0 && check.0) {
-                    return Some(Refusal { reason, account: Some(*id) });
+                    let is_payee_limit = side == CREDIT && !is_frozen;
+                    failures.push((side, is_payee_limit, *id, reason));
                 }
             }
             *balance = net;
+        }
+        if let Some((.., id, reason)) = failures.into_iter().min() {
+            return Some(Refusal { reason, account: Some(id) });
         }
         *self = next;
         None
