@@ -15,8 +15,8 @@ from harness.small_ledger import start_small_ledger
 pytestmark = pytest.mark.resources(seconds=5, core_count=1, memory_gib=0.5)
 
 
-@pytest.mark.known_bug("readers-8")
 def test_export_has_no_formula_after_a_semicolon():
+    """readers-8"""
     cluster = start_small_ledger({7: 1, 8: 0})
     cluster.commit_operations([build_transfer(7, 8, memo="Rent;=2+5;May")])
     output = cluster.run_command("export", "payments").stdout

@@ -48,6 +48,8 @@ pub(crate) struct History {
     pub ranged_clients: BTreeSet<usize>,
     pub calls: Vec<CallRecord>,
     pub events: Vec<HistoryEvent>,
+    /// The first block of each rules version, also in the ledgers that this one was restored from.
+    pub rules_blocks: BTreeMap<u16, BlockNumber>,
     /// By first block, also those of the ledgers that this one was restored from.
     pub cap_windows: BTreeMap<BlockNumber, HistoryEvent>,
     /// Tracked here, so that the check does not depend on the client's own bookkeeping.

@@ -240,13 +240,15 @@ impl Cluster {
         let ids = self.history.list_possible_ids();
         let audit_events = audit_replicas(self, &ids);
         self.check_actors(&audit_events);
-        let activations = self.get_config().rules.clone().into_iter().map(|activation| {
-            HistoryEvent::RulesActivation {
-                version: activation.version.0,
-                first_block: activation.first_block,
-            }
-        });
-        if activations.len() > 1 {
+        for activation in &self.config.rules {
+            let own_block =
+                self.config.origin.map_or(BlockNumber(0), |origin| origin.base_block + 1);
+            let first_block = activation.first_block.max(own_block);
+            self.history.rules_blocks.entry(activation.version.0).or_insert(first_block);
+        }
+        let activations = (self.history.rules_blocks.clone().into_iter())
+            .map(|(version, first_block)| HistoryEvent::RulesActivation { version, first_block });
+        if self.config.rules.len() > 1 {
             self.environment.probes.record_hit(Probe::RulesUpgrade);
         }
         let config = self.get_config().clone();

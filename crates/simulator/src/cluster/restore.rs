@@ -104,6 +104,7 @@ impl Cluster {
         cluster.set_start_time(timestamp_micros + random.draw_integer(0..=downtime));
         cluster.environment.probes = self.environment.probes.clone();
         cluster.history.add_restored_blocks(histories.iter().flatten());
+        cluster.history.rules_blocks.clone_from(&self.history.rules_blocks);
         cluster.history.cap_windows.clone_from(&self.history.cap_windows);
         cluster.run_restore(request, Backup { checkpoints, histories });
         cluster
