@@ -143,7 +143,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [capacity-6](bug-capacity-6-unauthenticated-requests-are-unbounded.md),
 [clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
 [clocks-3](bug-clocks-3-audit-log-has-leader-clock.md),
-[clocks-5](bug-clocks-5-repeated-settlement-reveals-amount.md),
 [clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md),
 [clocks-7](bug-clocks-7-backup-times-stay-ahead-after-correction.md),
 [clocks-8](bug-clocks-8-period-close-fails-after-lost-blocks.md),
@@ -175,7 +174,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-4](bug-readers-4-import-with-read-ranges-panics.md),
 [readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
-[readers-8](bug-readers-8-memo-after-semicolon-is-formula.md),
 [readers-10](bug-readers-10-reversed-statement-period-accepted.md),
 [readers-11](bug-readers-11-hold-row-with-missing-payee-commits.md),
 [readers-12](bug-readers-12-release-breaks-file-order.md),
@@ -197,10 +195,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [scopes-2](bug-scopes-2-expiring-admin-cannot-end-a-halt.md),
 [scopes-3](bug-scopes-3-two-expiries-share-one-id.md),
 [scopes-9](bug-scopes-9-scoped-feed-scan-delays-payments.md),
-[scopes-13](bug-scopes-13-cancel-reveals-hidden-outcome.md),
 [scopes-15](bug-scopes-15-renewed-file-is-never-read-again.md),
 [scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
-[scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
 [seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
 [seals-5](bug-seals-5-second-restore-reuses-block-numbers.md),
 [snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
@@ -309,6 +305,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clients-19](bug-clients-19-abandoned-batches-bypass-memory-budget.md),
 [clocks-1](bug-clocks-1-slow-gateway-accepts-expired-token.md),
 [clocks-4](bug-clocks-4-settlement-inherits-another-callers-denial.md),
+[clocks-5](bug-clocks-5-repeated-settlement-reveals-amount.md),
 [clocks-10](bug-clocks-10-leader-clock-stops-restore-points.md),
 [connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
 [connectors-2](bug-connectors-2-import-rerun-pays-refused-row.md),
@@ -479,6 +476,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [readers-2](bug-readers-2-rows-without-an-amount.md),
 [readers-3](bug-readers-3-namespace-cannot-import-settlements.md),
 [readers-6](bug-readers-6-import-exits-0-with-unpaid-rows.md),
+[readers-8](bug-readers-8-memo-after-semicolon-is-formula.md),
 [readers-9](bug-readers-9-split-number-before-last-amount.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
@@ -538,9 +536,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [safety-11](bug-safety-11-trial-restore-supersedes-backup.md),
 [safety-12](bug-safety-12-restored-ledger-ignores-lost-min-block.md),
 [scopes-1](bug-scopes-1-scoped-certificate-repeats-old-refund.md),
+[scopes-5](bug-scopes-5-hidden-leg-of-capture-is-readable.md),
 [scopes-7](bug-scopes-7-scoped-feed-pages-bypass-memory-budget.md),
 [scopes-8](bug-scopes-8-hold-lookups-bypass-memory-budget.md),
 [scopes-12](bug-scopes-12-cancel-of-ledger-id-answers-cancelled.md),
+[scopes-13](bug-scopes-13-cancel-reveals-hidden-outcome.md),
+[scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
 [seals-1](bug-seals-1-plain-bootstrap-founds-refused-restore.md),
 [seals-2](bug-seals-2-one-unmounted-node-halts-restart.md),
 [seals-6](bug-seals-6-leader-deletes-tails-of-outdated-copy.md),
@@ -580,6 +581,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
 [sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md),
 [sweep-8](bug-sweep-8-verification-batch-exceeds-the-log-queue.md),
+[sweep-9](bug-sweep-9-joining-node-keeps-foreign-entries.md),
+[sweep-10](bug-sweep-10-audit-query-exceeds-the-key-limit.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),

@@ -236,3 +236,5 @@ It read every hunk that removes or changes a line of a test, a harness or the si
 | `new_clients_avoid_a_late_row_during_an_upgrade`, `node_files_of_an_earlier_release_*`, `validates_commands_*`, a mock reply of Python, fakes and harnesses | New versions, texts, fields and signatures. | As strict. |
 | `bench`'s cases `late expiry` and `has not expired` | Three blocks now precede the violation, because a ledger without blocks cannot release a hold (capacity-3). | The same 5 s. Weaker by the two blocks that an outage needs. Not yet reviewed. |
 | The case `endless block` of `invalid_frame_ends_the_connection` | Sends 16 MiB instead of 64 KiB, because closing the connection at that size was the bug reports-31. | As strict for memory: no more is buffered. New tests require 431 below the new bound. |
+| `random_wallet_blocks_of_rules_5_have_the_released_effects` | Its hold scenarios ran under the newest rules, and now under rules 5. | As strict: the same hash. Not yet reviewed. |
+| The history checker, the executor's reference and the import planner's serial ledger | Expect the order of refusals of rules 6 (scopes-17). The simulator passes the rules of a restored ledger's inherited blocks. | As strict. A history without its rules version may have either order. Not yet reviewed. |
