@@ -1,13 +1,13 @@
 # clocks-3: The audit log takes its times from the leader's clock alone
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested 0.5.0.
 
 **How it shows.** Only the leader's clock was 400 days ahead while a token was revoked. The block had the correct time, but the permanent audit record is dated 400 days later.
 
-**Cause**, as read. The leader dates a command with `context.unix_micros`, whereas cuts use `MemberClocks::estimate_unix_micros`.
+**Cause.** The leader dates a command with `context.unix_micros`, whereas cuts use `MemberClocks::estimate_unix_micros`.
 
-**Proposed fix**, not tried. Date a command by the same estimate.
+**Fix.** The leader dates a command by the voters' estimate, as it does a cut.
 
-**Test.** The expected failure `test_audit_log_ignores_a_wrong_clock_of_the_leader`.
+**Test.** `test_audit_log_ignores_a_wrong_clock_of_the_leader`, which fails without the fix.

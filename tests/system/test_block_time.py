@@ -36,8 +36,7 @@ def test_block_time_recovers_from_pauses_with_one_voter_down_and_one_clock_behin
         check_promise(poll_until(is_block_time_current, 5), message)
 
 
-@pytest.mark.known_bug("clocks-11")
-@pytest.mark.resources(seconds=15, core_count=2)
+@pytest.mark.resources(seconds=100, core_count=2)
 def test_new_leader_keeps_block_time_after_a_change_of_min_block_interval():
     interval_seconds = 10
     settings = {"block_interval": f"{interval_seconds}s", "min_block_interval": "10ms"}
@@ -54,8 +53,7 @@ def test_new_leader_keeps_block_time_after_a_change_of_min_block_interval():
         cluster.wait_for_healthy_state()
 
 
-@pytest.mark.known_bug("clocks-3")
-@pytest.mark.resources(seconds=10, core_count=2)
+@pytest.mark.resources(seconds=25, core_count=2)
 def test_audit_log_ignores_a_wrong_clock_of_the_leader():
     clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
     cluster = start_small_ledger({1: 0}, 3, clocks)
@@ -71,7 +69,6 @@ def test_audit_log_ignores_a_wrong_clock_of_the_leader():
         clock.set_offset(0)
 
 
-@pytest.mark.known_bug("clocks-7")
 @pytest.mark.resources(seconds=15, core_count=1, memory_gib=0.5)
 def test_backup_has_the_real_time_after_a_corrected_clock_jump():
     clock = WallClock("node")

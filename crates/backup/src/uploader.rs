@@ -56,8 +56,8 @@ pub struct Uploader {
     last_listing: Option<(Instant, BlockNumber)>,
     /// The last block that is declared lost, in any shard.
     last_lost_block: BlockNumber,
-    /// Of the last cut at the previous step.
-    previous_cut_micros: Option<u64>,
+    /// The block and the time of the last cut at the previous step.
+    previous_cut: Option<(BlockNumber, u64)>,
 }
 
 impl Uploader {
@@ -80,7 +80,7 @@ impl Uploader {
             repair_requests: Vec::new(),
             last_listing: None,
             last_lost_block: BlockNumber(0),
-            previous_cut_micros: None,
+            previous_cut: None,
         }
     }
 
@@ -110,7 +110,7 @@ impl Uploader {
             return false;
         }
         let point = self.upload_point(source);
-        self.previous_cut_micros = Some(source.last_cut.timestamp_micros);
+        self.previous_cut = Some((source.last_cut.block, source.last_cut.timestamp_micros));
         self.checkpoints.observe_source(source);
         let checkpoint =
             self.find_lost_checkpoints(source).and_then(|()| self.upload_due_checkpoint(source));
@@ -221,8 +221,10 @@ impl Uploader {
         let lag_block_count = point.last_cut_block.0.saturating_sub(block.0).max(1);
         point.block_interval = (source.early_blocks.estimate_duration(config, lag_block_count))
             .div_f64(lag_block_count as f64);
-        // Block time never decreases, so it stands still after clocks that were ahead are corrected.
-        let has_advanced = self.previous_cut_micros.is_some_and(|it| it < point.last_cut_micros);
+        // Block time never decreases, so after clocks that were ahead are corrected, it gains only 1 µs per block.
+        let has_advanced = self.previous_cut.is_some_and(|(block, micros)| {
+            micros + point.last_cut_block.0.saturating_sub(block.0) < point.last_cut_micros
+        });
         let clock_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         point.clock_micros =
             (!has_advanced && clock_micros < point.last_cut_micros).then_some(clock_micros);

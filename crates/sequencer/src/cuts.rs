@@ -11,7 +11,7 @@ use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
-use crate::consensus::MemberClocks;
+use crate::consensus::{MAX_CLOCK_DEVIATION, MemberClocks};
 use crate::context::Context;
 use crate::reports::ReportTable;
 use crate::state::{Entry, State};
@@ -88,14 +88,19 @@ impl CutScheduler {
         {
             return None;
         }
-        self.last_cut_time = Some(context.now);
         let unix_micros = clocks.estimate_unix_micros(context, &state.membership.voters);
         // Strictly later, so that times order a hold and the update that starts a period cap.
         let mut timestamp_micros = unix_micros.max(state.last_timestamp_micros + 1);
         if state.config.requires_new_window(block) {
             let window = state.config.get_window(state.last_timestamp_micros) + 1;
             timestamp_micros = timestamp_micros.max(window * block_interval.as_micros() as u64);
+            // The cut waits for its window, unless block time is ahead already.
+            let max_micros = unix_micros.saturating_add(MAX_CLOCK_DEVIATION.as_micros() as u64);
+            if (state.last_timestamp_micros..timestamp_micros).contains(&max_micros) {
+                return None;
+            }
         }
+        self.last_cut_time = Some(context.now);
         clocks.record_block_time(context.now, timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         if !cut.ranges.is_empty() {

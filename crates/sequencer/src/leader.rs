@@ -62,6 +62,8 @@ pub(crate) struct Leader {
     keepalive_time: MonotonicTime,
     /// Checked only during other work, so that it causes no wake-up.
     maintenance_time: MonotonicTime,
+    /// The voters' time at the last poll, which dates commands.
+    estimated_unix_micros: u64,
     placement: Placement,
 }
 
@@ -96,6 +98,7 @@ impl Leader {
             dropped_nodes: Vec::new(),
             keepalive_time: context.now,
             maintenance_time: context.now,
+            estimated_unix_micros: 0,
             placement: Placement::default(),
             state,
         }
@@ -228,7 +231,7 @@ impl Leader {
         if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
             self.placement.delay_moves(context);
         }
-        let timestamp_micros = context.unix_micros.max(self.state.last_timestamp_micros);
+        let timestamp_micros = self.estimated_unix_micros.max(self.state.last_timestamp_micros);
         let author = Some(CommandAuthor { name: principal.get_name(), timestamp_micros });
         self.propose_entry(Entry::Command { node, sequence: id.sequence, command, author });
     }
@@ -240,6 +243,8 @@ impl Leader {
         if member.get_leading_term().is_none() {
             return;
         }
+        self.estimated_unix_micros =
+            member.get_clocks().estimate_unix_micros(context, &self.state.membership.voters);
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
         self.heads.detect_standstill(context.now, &self.state);
         let committed = member.get_applied_state().expect("a leader has a state");

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::membership::Member;
 
 /// Within this distance of the median the leader uses its own clock, which has no network jitter.
-const MAX_CLOCK_DEVIATION: Duration = Duration::from_secs(1);
+pub(crate) const MAX_CLOCK_DEVIATION: Duration = Duration::from_secs(1);
 /// Measured from the newest sample, so that a pause of this process discards nothing by itself.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
 

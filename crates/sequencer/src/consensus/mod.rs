@@ -24,7 +24,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, Ready, StateRole};
 
-pub(crate) use self::clocks::{ClockSample, MemberClocks};
+pub(crate) use self::clocks::{ClockSample, MAX_CLOCK_DEVIATION, MemberClocks};
 use self::commit_timer::{CommitTimer, LogIndexes};
 use self::election_timer::ElectionTimer;
 use self::links::Links;
