@@ -41,8 +41,12 @@ and 36 to 37 ms with 2 or 4 ms. Reads are close to their limit of 100 ms, which 
 The interval applies from 3,000 requests/s per thread on, so that sequential callers keep their speed: `h2load` with 1, 8, 32 and 256 connections lost at most 4% of its reads per second.
 It is at most a hundredth of the least time between blocks, because it also delays the client's last frame before a cut.
 
+**Cost.** Callers with a fixed concurrency pay for the added latency. With 4,000 concurrent reads on two threads, `h2load` got 161, 173 and 93 thousand per second on 4 connections, against 185, 184 and 93 without the interval.
+On 500 connections it got 141, 150 and 144, against 152, 160 and 137.
+
 ## Wrong guesses
 
+- A long turn that earned up to four polls without a wait was expected to remove that cost. It gave 125, 166 and 131 thousand on 4 connections, and 147, 147 and 131 on 500.
 - Parsing fell from 22% to 11% of the profile, but the pairs with larger batches showed no clear gain. The differences between two cores exceeded it.
 - HTTP/1.1 was expected to be the worst gap. With one request per connection, it costs as much as HTTP/2: 30 µs per read, and 44 µs per payment.
 

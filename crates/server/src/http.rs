@@ -42,8 +42,8 @@ const MAX_HEADER_BYTES: usize = 80 << 10;
 /// Of one HTTP/2 connection. A payment takes a block, so a busy caller needs many.
 const MAX_STREAM_COUNT: u32 = 10_000;
 
-/// Of one HTTP/2 connection. It holds the largest batch, so that only TCP limits an upload.
-const RECEIVE_WINDOW_BYTES: u32 = 64 << 20;
+/// Of one HTTP/2 connection. It exceeds Linux's default limits of a TCP window.
+const RECEIVE_WINDOW_BYTES: u32 = 16 << 20;
 
 /// Lets a connection that was accepted just before the listener closed send its request.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
