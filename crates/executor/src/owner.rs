@@ -23,7 +23,7 @@ use crate::priority::{ShardOrder, ShardSequence};
 use crate::release::Release;
 use crate::release::held_changes::HeldChange;
 use crate::staged_limits::StagedLimits;
-use crate::table::{AccountIndex, AccountTable, MAX_USAGE_COUNT, prefetch_value};
+use crate::table::{AccountIndex, AccountTable, MAX_USAGE_COUNT, prefetch_lines, prefetch_value};
 use crate::usage::{LargeAmounts, Usage, UsageExtensions, UsedAmounts};
 
 const HOTTEST_ACCOUNT_COUNT: usize = 4;
@@ -210,7 +210,14 @@ impl Owner {
 
     /// Overlaps the cache misses of later calls of [`Self::get_usage`].
     pub fn prefetch_accounts(&self, table: &AccountTable, usage_indices: &[usize]) {
-        table.prefetch_accounts(usage_indices.iter().map(|&it| self.usages[it].account_index));
+        for &usage_index in usage_indices {
+            prefetch_lines(&self.usages[usage_index]);
+            self.extensions.prefetch_basic(usage_index);
+        }
+        for &usage_index in usage_indices {
+            table.prefetch_limits(self.usages[usage_index].account_index);
+            self.extensions.prefetch_long_form(usage_index);
+        }
     }
 
     /// Counts records about `target` in the statistics.

@@ -56,7 +56,7 @@ pub fn append_releases(
     options: ExecutionOptions,
 ) -> Messages {
     let has_demands = !messages.is_empty();
-    let held_changes = demands.held_changes.take_changes();
+    let held_changes = demands.held_changes.take_changes(demands.keys.len() as u32);
     if link_indices.is_empty() && held_changes.is_empty() && !has_demands {
         return messages;
     }

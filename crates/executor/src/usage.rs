@@ -8,7 +8,7 @@ use crate::delta::{DemandKind, Limit, Side};
 use crate::demand::{ReceivedClass, ReceivedDemand};
 use crate::release::Release;
 use crate::release::held_changes::HeldChange;
-use crate::table::{AccountIndex, prefetch_value};
+use crate::table::{AccountIndex, prefetch_lines, prefetch_value};
 
 /// Exceeds every sum of a block's demands.
 const ABSENT_CAP: i128 = i128::MAX / 2;
@@ -143,6 +143,12 @@ impl UsageExtensions {
     #[inline(always)]
     pub fn prefetch_basic(&self, usage_index: usize) {
         self.basic.get(usage_index).into_iter().for_each(prefetch_value);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_long_form(&self, usage_index: usize) {
+        let index = (self.get_basic(usage_index).number as usize).wrapping_sub(1);
+        self.long_forms.get(index).into_iter().for_each(prefetch_lines);
     }
 
     /// Returns `None`, and changes nothing, if `demand` needs the long form.

@@ -61,7 +61,7 @@ pub use record::{DecidedBlock, RecordView, StoredOperation};
 pub use scope::{Denial, Scope};
 pub use settlement::{LegPortion, LegacyState, MAX_EXTRA_LEG_COUNT, Settlement, SettlementAction};
 pub use settlement_list::{SettlementPosition, SettlementRange};
-pub use table::{OperationRow, OperationTable};
+pub use table::{OperationRow, OperationTable, RowKind};
 pub use time::{MonotonicTime, PhaseEstimator};
 pub use versions::ProtocolVersions;
 pub use view::{BodyView, CallerData};

@@ -157,6 +157,7 @@ impl ParentState {
 
     /// Returns the actual legs of a valid `settlement` in a block with the time `now_micros`. Every
     /// error leaves its ID unused.
+    #[inline]
     pub fn plan_settlement(
         &self,
         settlement: &Settlement,
@@ -180,31 +181,33 @@ impl ParentState {
             }
             _ => {}
         }
-        let (legs, takes_remainder) = match action {
+        let mut legs = Legs::new();
+        let takes_remainder = match action {
             &SettlementAction::Capture { portion, to, release_remainder, ref extra_legs } => {
                 let parent_leg = &self.legs[self.resolve_index(portion)?];
                 let to = self.resolve_payee(to, parent_leg)?;
                 let amount = parent_leg.resolve_amount(portion.amount)?;
-                let mut legs: Legs = smallvec![Leg { to, ..parent_leg.create_refund_leg(amount) }];
-                legs.extend_from_slice(extra_legs);
+                legs.push(Leg { to, ..parent_leg.create_refund_leg(amount) });
+                extra_legs.iter().for_each(|&leg| legs.push(leg));
                 if release_remainder && amount < parent_leg.remainder {
                     legs.push(parent_leg.create_refund_leg(parent_leg.remainder - amount));
                 }
-                (legs, release_remainder || amount == parent_leg.remainder)
+                release_remainder || amount == parent_leg.remainder
             }
             SettlementAction::Refund(portions) if !portions.is_empty() => {
-                let (mut legs, mut takes_remainder) = (Legs::new(), true);
+                let mut takes_remainder = true;
                 for (index, amount) in self.resolve_portions(portions)? {
                     let parent_leg = &self.legs[index];
                     let amount = parent_leg.resolve_amount(amount)?;
                     takes_remainder &= amount == parent_leg.remainder;
                     legs.push(parent_leg.create_refund_leg(amount));
                 }
-                (legs, takes_remainder)
+                takes_remainder
             }
             SettlementAction::Refund(_) | SettlementAction::Void | SettlementAction::Expire => {
                 let open_legs = self.legs.iter().filter(|leg| leg.remainder > 0);
-                (open_legs.map(|leg| leg.create_refund_leg(leg.remainder)).collect(), true)
+                open_legs.for_each(|leg| legs.push(leg.create_refund_leg(leg.remainder)));
+                true
             }
         };
         if legs.is_empty() {
@@ -256,14 +259,16 @@ impl ParentState {
 
     /// Returns the index and the requested amount of each portion, sorted by index.
     fn resolve_portions(&self, portions: &[LegPortion]) -> Result<IndexedAmounts, RefusalReason> {
-        let resolve_portion = |&it: &LegPortion| Ok((self.resolve_index(it)?, it.amount));
-        let mut portions =
-            portions.iter().map(resolve_portion).collect::<Result<IndexedAmounts, _>>()?;
-        portions.sort_unstable();
-        let is_distinct = portions.is_sorted_by(|left, right| left.0 < right.0);
-        is_distinct.then_some(portions).ok_or(RefusalReason::InvalidLeg)
+        let mut amounts = IndexedAmounts::new();
+        for &portion in portions {
+            amounts.push((self.resolve_index(portion)?, portion.amount));
+        }
+        amounts.sort_unstable();
+        let is_distinct = amounts.is_sorted_by(|left, right| left.0 < right.0);
+        is_distinct.then_some(amounts).ok_or(RefusalReason::InvalidLeg)
     }
 
+    #[inline]
     fn resolve_index(&self, portion: LegPortion) -> Result<usize, RefusalReason> {
         // The release that accompanies a capture does not make the choice ambiguous.
         let mut indices = (0..self.legs.len()).filter(|&index| !self.legs[index].is_refund);

@@ -1,6 +1,30 @@
 //! Hints that let the cache misses of independent values overlap.
 
+use std::ops::Range;
+
 const CACHE_LINE_BYTES: usize = 64;
+/// The items that a loop prefetches together. See `journal/execution-cpu.md`.
+const BURST_ITEM_COUNT: usize = 16;
+
+/// Returns the indices to prefetch before a loop handles `index` of `item_count` items, so that each
+/// is prefetched at least `distance` items early.
+///
+/// A prefetch that misses the TLB retires only after its page walk. Walks overlap only if their
+/// prefetches are a few instructions apart, so most results are empty, and the others are a burst.
+#[inline(always)]
+pub fn select_prefetch_indices(index: usize, distance: usize, item_count: usize) -> Range<usize> {
+    if !index.is_multiple_of(BURST_ITEM_COUNT) {
+        return 0..0;
+    }
+    let start = if index == 0 { 0 } else { item_count.min(index + distance) };
+    start..item_count.min(index + distance + BURST_ITEM_COUNT)
+}
+
+/// Returns the items at [`select_prefetch_indices`].
+#[inline(always)]
+pub fn select_prefetch_items<T>(items: &[T], index: usize, distance: usize) -> &[T] {
+    &items[select_prefetch_indices(index, distance, items.len())]
+}
 
 /// Starts loading the first cache line of `value`.
 #[inline(always)]
@@ -29,4 +53,21 @@ pub fn prefetch_lines<T: ?Sized>(value: &T) {
         prefetch_address(start.wrapping_add(offset));
     }
     prefetch_address(start.wrapping_add(byte_count.saturating_sub(1)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_item_is_prefetched_once_and_at_least_the_distance_early() {
+        for (distance, item_count) in [(0, 1), (5, 3), (12, 100), (16, 64), (96, 1000)] {
+            let mut prefetched = Vec::new();
+            for index in 0..item_count {
+                prefetched.extend(select_prefetch_indices(index, distance, item_count));
+                assert!(prefetched.len() >= item_count.min(index + distance + 1));
+            }
+            assert_eq!(prefetched, Vec::from_iter(0..item_count));
+        }
+    }
 }

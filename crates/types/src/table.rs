@@ -51,8 +51,22 @@ enum RowContent {
     },
     Other {
         body_index: u32,
+        kind: RowKind,
     },
 }
+
+/// What a row shows of its body, without loading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowKind {
+    Plain,
+    /// Any other transfer.
+    Transfer,
+    Hold,
+    Settlement,
+    Other,
+}
+
+const ROW_KIND_COUNT: usize = RowKind::Other as usize + 1;
 
 const _: () = assert!(size_of::<OperationRow>() == 48);
 
@@ -60,6 +74,15 @@ impl OperationRow {
     #[inline(always)]
     fn from_leg(id: PaymentId, Leg { from, to, amount, asset }: Leg) -> Self {
         Self { id, content: RowContent::Plain { from, to, amount, asset } }
+    }
+
+    #[inline(always)]
+    pub fn get_kind(&self) -> RowKind {
+        match self.content {
+            RowContent::Plain { .. } => RowKind::Plain,
+            RowContent::Transfer { .. } => RowKind::Transfer,
+            RowContent::Other { kind, .. } => kind,
+        }
     }
 
     /// Returns the leg of a plain transfer, and `None` for any other operation.
@@ -122,6 +145,14 @@ impl OperationTable {
         &self.rows
     }
 
+    /// Returns the ascending row indices of each [`RowKind`]. Kinds alternate unpredictably, so a loop
+    /// over these mispredicts fewer branches than one over the rows.
+    pub fn group_rows(&self) -> [Vec<u32>; ROW_KIND_COUNT] {
+        let mut groups = [(); _].map(|()| Vec::with_capacity(self.rows.len()));
+        (0..).zip(&self.rows).for_each(|(index, row)| groups[row.get_kind() as usize].push(index));
+        groups
+    }
+
     /// Returns false only if all rows are transfers.
     pub fn may_have_other_bodies(&self) -> bool {
         !self.bodies.is_empty()
@@ -182,14 +213,16 @@ impl OperationTable {
                 let memo = memo_number.checked_sub(1).map_or("", get_memo);
                 BodyView::Transfer { legs, data: CallerData { code, reference, memo } }
             }
-            RowContent::Other { body_index } => BodyView::Other(&self.bodies[body_index as usize]),
+            RowContent::Other { body_index, .. } => {
+                BodyView::Other(&self.bodies[body_index as usize])
+            }
         }
     }
 
     /// Returns the body of a row of this table, unless the row is a transfer.
     #[inline]
     pub fn get_other_body(&self, row: &OperationRow) -> Option<&Body> {
-        let RowContent::Other { body_index } = row.content else { return None };
+        let RowContent::Other { body_index, .. } = row.content else { return None };
         Some(&self.bodies[body_index as usize])
     }
 
@@ -204,7 +237,7 @@ impl OperationTable {
     /// Replaces the `parent_state` of operation `index`, which must be a settlement.
     #[inline]
     pub fn set_parent_state(&mut self, index: usize, state: ParentState) {
-        if let RowContent::Other { body_index } = self.rows[index].content
+        if let RowContent::Other { body_index, .. } = self.rows[index].content
             && let Body::Settlement(settlement) = &mut self.bodies[body_index as usize]
         {
             (settlement.parent_state, settlement.legacy) = (Some(state), None);
@@ -304,8 +337,13 @@ impl OperationTable {
     pub fn push_other_body(&mut self, id: PaymentId, body: Body) {
         assert!(!matches!(body, Body::Transfer { .. }), "the body of operation {id} is a transfer");
         let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
+        let kind = match body {
+            Body::Hold(_) => RowKind::Hold,
+            Body::Settlement(_) => RowKind::Settlement,
+            _ => RowKind::Other,
+        };
         self.bodies.push(body);
-        self.rows.push(OperationRow { id, content: RowContent::Other { body_index } });
+        self.rows.push(OperationRow { id, content: RowContent::Other { body_index, kind } });
     }
 
     #[inline]

@@ -4,10 +4,12 @@
 
 use std::hint::select_unpredictable;
 
+use mergeledger_types::prefetch::select_prefetch_items;
+
 use super::{Owner, TOO_MANY_USAGES, Target};
 use crate::delta::{Allowance, DemandKind, Limit, Side, compute_headroom};
 use crate::demand::ReceivedDemands;
-use crate::table::{AccountTable, BasicAccount, MAX_USAGE_COUNT, PREFETCH_DISTANCE};
+use crate::table::{ACCOUNT_PREFETCH_DISTANCE, AccountTable, BasicAccount, MAX_USAGE_COUNT};
 use crate::usage::{NarrowExtension, Usage};
 
 impl Owner {
@@ -87,12 +89,9 @@ impl Owner {
     pub fn find_exceeded_usages(&self, table: &AccountTable) -> Vec<usize> {
         let (usages, mut usage_indices) = (&self.usages[..], Vec::new());
         let is_counting = self.extensions.is_counting();
-        usages
-            .iter()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|it| table.prefetch_limits(it.account_index));
         for (usage_index, usage) in usages.iter().enumerate() {
-            if let Some(later_usage) = usages.get(usage_index + PREFETCH_DISTANCE) {
+            for later_usage in select_prefetch_items(usages, usage_index, ACCOUNT_PREFETCH_DISTANCE)
+            {
                 table.prefetch_limits(later_usage.account_index);
             }
             let (index, [debits, credits]) = (usage.account_index, usage.used_amounts);

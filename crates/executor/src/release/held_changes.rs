@@ -7,9 +7,9 @@
 //!
 //! The owner applies these changes at the end of the block. They can only raise its allowances.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
+
+use crate::sort::sort_by_radix;
 
 /// See [`mergeledger_types::PeriodUsage::compute_debit_starts`].
 pub type DebitStarts = [Option<u64>; 2];
@@ -48,28 +48,42 @@ impl HeldChange {
     }
 }
 
-/// The requester's state. Its keys are indices of `Void` demands.
+/// The requester's state. Each entry starts with the index of a `Void` demand.
 #[derive(Default)]
 pub struct HeldChanges {
     /// Lacks the accounts without a daily or monthly debit cap.
-    starts: BTreeMap<u32, DebitStarts>,
-    unsent_changes: BTreeMap<u32, HeldChange>,
+    starts: Vec<(u32, DebitStarts)>,
+    unsent_releases: Vec<(u32, HoldRelease)>,
 }
 
 impl HeldChanges {
     pub fn set_starts(&mut self, demand_index: u32, starts: DebitStarts) {
-        self.starts.insert(demand_index, starts);
+        self.starts.push((demand_index, starts));
     }
 
-    /// Requires that the first pass's grants are decoded, and have not refused the demand.
+    /// Requires that the first pass's grants have not refused the demand.
     pub fn add_release(&mut self, demand_index: u32, release: HoldRelease) {
-        let starts = self.starts.get(&demand_index).copied().unwrap_or_default();
-        let sum = self.unsent_changes.entry(demand_index).or_default();
-        *sum = (sum.add_change(HeldChange::new(release, starts)))
-            .expect("settlements take at most the held amount of their account");
+        self.unsent_releases.push((demand_index, release));
     }
 
-    pub fn take_changes(&mut self) -> BTreeMap<u32, HeldChange> {
-        std::mem::take(&mut self.unsent_changes)
+    /// Returns the sum of the unsent releases of each demand. Demand indices are below `demand_count`.
+    pub fn take_changes(&mut self, demand_count: u32) -> Vec<(u32, HeldChange)> {
+        let mut releases = std::mem::take(&mut self.unsent_releases);
+        if releases.is_empty() {
+            return Vec::new();
+        }
+        sort_by_radix(&mut releases, demand_count, |entry| entry.0);
+        sort_by_radix(&mut self.starts, demand_count, |entry| entry.0);
+        let mut unread_starts = self.starts.iter().peekable();
+        let sum_releases = |releases: &[(u32, HoldRelease)]| {
+            let (demand_index, mut starts) = (releases[0].0, DebitStarts::default());
+            while let Some(entry) = unread_starts.next_if(|entry| entry.0 <= demand_index) {
+                starts = if entry.0 == demand_index { entry.1 } else { starts };
+            }
+            let mut changes = releases.iter().map(|entry| HeldChange::new(entry.1, starts));
+            let sum = changes.try_fold(HeldChange::default(), HeldChange::add_change);
+            (demand_index, sum.expect("settlements take at most the held amount of their account"))
+        };
+        releases.chunk_by(|left, right| left.0 == right.0).map(sum_releases).collect()
     }
 }

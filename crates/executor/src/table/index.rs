@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use mergeledger_types::AccountId;
+use mergeledger_types::prefetch::select_prefetch_items;
 
 use super::array::{LargeArray, PageSize, prefetch_value};
 use super::record::Record;
@@ -104,10 +105,11 @@ impl HashIndex {
             (bucket as u32, tag)
         }));
         let prefetch_bucket = |&(bucket, _): &(u32, u32)| prefetch_value(&buckets[bucket as usize]);
-        locations.iter().take(PREFETCH_DISTANCE).for_each(prefetch_bucket);
         let (mut guesses, mut overflows) = (vec![0; locations.len()], Vec::new());
         for (position, (guess, &(bucket, tag))) in guesses.iter_mut().zip(&locations).enumerate() {
-            locations.get(position + PREFETCH_DISTANCE).into_iter().for_each(prefetch_bucket);
+            select_prefetch_items(&locations, position, PREFETCH_DISTANCE)
+                .iter()
+                .for_each(prefetch_bucket);
             *guess = buckets[bucket as usize].guess_index(tag, layout.tag_mask);
             if *guess == AccountIndex::MAX {
                 std::hint::cold_path();

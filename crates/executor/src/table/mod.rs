@@ -14,6 +14,7 @@ mod periods;
 mod record;
 mod wallet_words;
 
+use mergeledger_types::prefetch::select_prefetch_items;
 use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
 use self::array::{LargeArray, PageSize};
@@ -36,6 +37,8 @@ pub type AccountIndex = u32;
 
 /// How many elements ahead a loop prefetches, to overlap its cache misses.
 pub const PREFETCH_DISTANCE: usize = 96;
+/// The same for a loop that loads all cache lines of each account.
+pub const ACCOUNT_PREFETCH_DISTANCE: usize = 16;
 
 /// This many accounts stay in the second-level cache between two loops over them.
 pub const CACHED_ACCOUNT_COUNT: usize = 512;
@@ -175,9 +178,6 @@ impl AccountTable {
     #[inline(always)]
     pub fn start_lookup(&mut self, ids: impl Iterator<Item = AccountId>) -> Lookup<'_> {
         let guesses = self.index.guess_indices(ids);
-        for &guess in guesses.iter().take(PREFETCH_DISTANCE) {
-            self.records.prefetch_element(guess as usize);
-        }
         Lookup { records: &mut self.records, index: &self.index, guesses }
     }
 
@@ -189,11 +189,8 @@ impl AccountTable {
         get_index: impl Fn(&T) -> AccountIndex,
         mut visit: impl FnMut(&mut Self, &T),
     ) {
-        // An account takes several cache lines.
-        let distance = PREFETCH_DISTANCE / 2;
-        self.prefetch_accounts(items.iter().take(distance).map(&get_index));
         for (position, item) in items.iter().enumerate() {
-            if let Some(later_item) = items.get(position + distance) {
+            for later_item in select_prefetch_items(items, position, ACCOUNT_PREFETCH_DISTANCE) {
                 self.prefetch_account(get_index(later_item));
             }
             visit(self, item);
@@ -309,9 +306,8 @@ fn resolve_guess(
     guesses: &[AccountIndex],
     position: usize,
 ) -> Option<AccountIndex> {
-    let later_guess = guesses.get(position + PREFETCH_DISTANCE);
-    if let Some(record) = later_guess.and_then(|&guess| records.get(guess as usize)) {
-        prefetch_value(record);
+    for &guess in select_prefetch_items(guesses, position, PREFETCH_DISTANCE) {
+        records.get(guess as usize).into_iter().for_each(prefetch_value);
     }
     let guess = guesses[position];
     match records.get(guess as usize) {

@@ -16,6 +16,7 @@ use mergeledger_types::{
     AccountId, AssetId, Expiry, Hold, HoldState, HoldStatus, LegPortion, Memo, ParentLeg,
     ParentState, PaymentId, Settlement, SettlementAction,
 };
+use smallvec::SmallVec;
 
 use super::{decode_group, decode_leg, encode_group, encode_leg, narrow_field};
 use crate::DecodeError;
@@ -122,11 +123,13 @@ pub(super) fn decode_settlement(
             let (portion, [to, flags]) = decode_portion(input)?;
             let (_, [has_payee, release_remainder]): (u64, _) = unpack_flags(flags)?;
             let to = has_payee.then_some(AccountId(to));
-            let extra_legs = decode_items(item_count, || decode_leg(input))?;
+            let extra_legs = decode_items(item_count, SmallVec::push, || decode_leg(input))?;
             SettlementAction::Capture { portion, to, release_remainder, extra_legs }
         }
         1 => SettlementAction::Void,
-        2 => SettlementAction::Refund(decode_items(item_count, || Ok(decode_portion(input)?.0))?),
+        2 => SettlementAction::Refund(decode_items(item_count, Vec::push, || {
+            Ok(decode_portion(input)?.0)
+        })?),
         _ => SettlementAction::Expire,
     };
     Ok(Box::new(Settlement {
@@ -150,13 +153,14 @@ pub(super) fn decode_id(input: &mut &[u8]) -> Result<PaymentId, DecodeError> {
 
 /// Reserves no memory, because `item_count` is unverified.
 #[inline(always)]
-fn decode_items<T, C: Default + Extend<T>>(
+fn decode_items<T, C: Default>(
     item_count: u64,
+    push_item: impl Fn(&mut C, T),
     mut decode_item: impl FnMut() -> Result<T, DecodeError>,
 ) -> Result<C, DecodeError> {
     let mut items = C::default();
     for _ in 0..item_count {
-        items.extend([decode_item()?]);
+        push_item(&mut items, decode_item()?);
     }
     Ok(items)
 }
@@ -199,7 +203,7 @@ fn encode_parent_state(state: &ParentState, output: &mut Vec<u8>) {
 fn decode_parent_state(input: &mut &[u8]) -> Result<ParentState, DecodeError> {
     let [field, low, high, settlement_count] = decode_group(input)?;
     let (field, [has_hold]): (u64, _) = unpack_flags(field)?;
-    let legs = decode_items(field >> u16::BITS, || {
+    let legs = decode_items(field >> u16::BITS, SmallVec::push, || {
         let [source, payer, remainder, asset] = decode_group(input)?;
         let (asset, [is_refund]) = unpack_flags(asset)?;
         let (source, payer, asset) = (AccountId(source), AccountId(payer), AssetId(asset));

@@ -2,8 +2,7 @@
 
 use mergeledger_protocol::body::encode_body;
 use mergeledger_protocol::encode_into;
-use mergeledger_types::prefetch::{prefetch_lines, prefetch_value};
-use mergeledger_types::{ActorId, Body, BodyView, DecidedBlock, Leg, Refusal};
+use mergeledger_types::{ActorId, DecidedBlock, Leg, OperationTable, Refusal, RowKind};
 
 use super::annotations::encode_annotations;
 use super::{
@@ -17,10 +16,13 @@ use crate::history::key::IdHash;
 /// reads and verifies a whole page. The page count determines the export order, so it must stay the
 /// same in each block that a release up to 0.4.0 can have written.
 const SMALL_PAGE_OPERATION_COUNT: usize = 32;
-/// With its share of the body's header, rounded up.
-const TYPICAL_LEG_BYTES: usize = 24;
-/// With its actual legs.
-const TYPICAL_SETTLEMENT_BYTES: usize = 128;
+/// Sizes a temporary buffer.
+const TYPICAL_BODY_BYTES: usize = 96;
+/// With its row's index.
+const TYPICAL_LEG_LIST_BYTES: usize = 40;
+/// Most bodies are at most this long. A copy of a constant length takes no branch.
+const COPY_BYTES: usize = 128;
+const TYPICAL_REFUSAL_BYTES: usize = 12;
 const TYPICAL_PAGE_HEADER_BYTES: usize = 8;
 /// A word at any `u8` offset is within this length, so a row takes one bounds check.
 const ROW_WINDOW_BYTES: usize = u8::MAX as usize + WORD_BYTES;
@@ -40,7 +42,7 @@ pub(in crate::history) struct PageEncoder<'a> {
     row_lengths: [usize; 2],
     /// The rows of each section, and then a word that its last row may overwrite.
     row_bytes: Vec<u8>,
-    /// The indices of the rows in the stored order, if bodies or actors need them. An index into
+    /// The indices of the rows in the stored order, if actors need them. An index into
     /// that order is a *position*.
     row_indices: Vec<u32>,
     /// By page.
@@ -48,6 +50,7 @@ pub(in crate::history) struct PageEncoder<'a> {
     /// These two are sorted by position.
     refusals: Vec<(u32, Refusal)>,
     actual_legs: Vec<(u32, &'a [Leg])>,
+    bodies: EncodedBodies,
 }
 
 impl<'a> PageEncoder<'a> {
@@ -78,8 +81,7 @@ impl<'a> PageEncoder<'a> {
             next.end_offset += row_count as usize * row_length + WORD_BYTES;
         }
         let mut row_bytes = vec![0; next.end_offset + ROW_WINDOW_BYTES];
-        let needs_indices = has_extended_rows || operations.may_have_actors();
-        let mut row_indices = vec![0; if needs_indices { rows.len() } else { 0 }];
+        let mut row_indices = vec![0; if operations.may_have_actors() { rows.len() } else { 0 }];
         let encoder = RowEncoder {
             minimums: format.minimums,
             offsets: std::array::from_fn(|index| format.get_field_offset(index) as u8),
@@ -90,10 +92,7 @@ impl<'a> PageEncoder<'a> {
             let window = &mut row_bytes[cursor.end_offset..][..ROW_WINDOW_BYTES];
             cursor.end_offset += match row.get_plain_leg() {
                 Some(leg) => encoder.write_row(split_transfer(row.id, leg), window),
-                None => {
-                    prefetch_body(operations.get_body(row));
-                    encoder.write_row(split_id(row.id), window)
-                }
+                None => encoder.write_row(split_id(row.id), window),
             };
             if let Some(row_index) = row_indices.get_mut(cursor.end as usize) {
                 *row_index = index;
@@ -109,6 +108,7 @@ impl<'a> PageEncoder<'a> {
             row_bytes,
             refusals: sort_by_position(refusals, &positions),
             actual_legs: sort_by_position(actual_legs, &positions),
+            bodies: EncodedBodies::encode(operations, &positions),
             row_indices,
             sections,
         }
@@ -120,20 +120,20 @@ impl<'a> PageEncoder<'a> {
 
     /// Returns a capacity that [`Self::append_pages`] rarely exceeds.
     pub fn estimate_bytes(&self) -> usize {
-        let operations = &self.decided.operations;
-        let extended_count: u32 = self.sections.iter().map(|it| it[1].end - it[0].end).sum();
-        let plain_count = operations.len() - extended_count as usize;
+        let actor_count =
+            if self.decided.operations.may_have_actors() { self.row_indices.len() } else { 0 };
         self.row_bytes.len()
-            + (operations.get_max_leg_count() - plain_count) * TYPICAL_LEG_BYTES
-            + operations.get_memo_bytes()
-            + self.actual_legs.len() * TYPICAL_SETTLEMENT_BYTES
+            + self.bodies.bytes.len()
+            + self.actual_legs.len() * TYPICAL_LEG_LIST_BYTES
+            + actor_count
+            + self.refusals.len() * TYPICAL_REFUSAL_BYTES
             + self.get_page_count() * TYPICAL_PAGE_HEADER_BYTES
     }
 
     pub fn append_pages(&self, output: &mut Vec<u8>) -> Vec<Extent> {
-        let (operations, rows) = (&self.decided.operations, self.decided.operations.get_rows());
-        let (mut refusals, mut actual_legs) = (&self.refusals[..], &self.actual_legs[..]);
-        let (mut start, mut page_refusals) = (0, Vec::new());
+        let (operations, mut refusals) = (&self.decided.operations, &self.refusals[..]);
+        let (mut start, mut page_refusals, mut actual_legs) =
+            (0, Vec::new(), &self.actual_legs[..]);
         let append_page = |sections: &[Section; 2]| {
             let (offset, [plain_end, end]) = (output.len(), sections.map(|section| section.end));
             let row_counts = [plain_end - start, end - plain_end].map(|count| count as usize);
@@ -157,9 +157,7 @@ impl<'a> PageEncoder<'a> {
                 let length = row_counts[index] * self.row_lengths[index];
                 output.extend_from_slice(&self.row_bytes[section.end_offset - length..][..length]);
             }
-            for &index in &indices[indices.len() - row_counts[1]..] {
-                encode_body(operations.get_body(&rows[index as usize]), output);
-            }
+            self.bodies.append_bodies(plain_end, end, output);
             start = end;
             Extent::new(offset as u64, &output[offset..])
         };
@@ -167,17 +165,50 @@ impl<'a> PageEncoder<'a> {
     }
 }
 
-/// The bodies are then encoded in the stored order, in which each would miss the cache.
-#[inline(always)]
-fn prefetch_body(body: BodyView) {
-    match body {
-        BodyView::Plain(_) => {}
-        BodyView::Transfer { legs, data } => {
-            prefetch_lines(legs);
-            prefetch_value(data.memo);
+/// The bodies of the rows that are no plain transfers. They are encoded by kind and then by row,
+/// because in the stored order each would miss the cache and mispredict its branches.
+#[derive(Default)]
+struct EncodedBodies {
+    /// Ends with [`COPY_BYTES`] of padding.
+    bytes: Vec<u8>,
+    /// The offset and the length in `bytes`, by position. It is empty without any body.
+    spans: Vec<(u32, u32)>,
+}
+
+impl EncodedBodies {
+    /// `positions` are by row index.
+    fn encode(operations: &OperationTable, positions: &[u32]) -> Self {
+        if !operations.may_have_extended_bodies() {
+            return Self::default();
         }
-        BodyView::Other(Body::Settlement(settlement)) => prefetch_lines(&**settlement),
-        BodyView::Other(body) => prefetch_lines(body),
+        let (rows, groups) = (operations.get_rows(), operations.group_rows());
+        let groups = &groups[RowKind::Plain as usize + 1..];
+        let body_count: usize = groups.iter().map(Vec::len).sum();
+        let mut bytes = Vec::with_capacity(body_count * TYPICAL_BODY_BYTES + COPY_BYTES);
+        let mut spans = vec![(0, 0); rows.len()];
+        for &index in groups.iter().flatten() {
+            let offset = bytes.len();
+            encode_body(operations.get_body(&rows[index as usize]), &mut bytes);
+            spans[positions[index as usize] as usize] =
+                (offset as u32, (bytes.len() - offset) as u32);
+        }
+        assert!(u32::try_from(bytes.len()).is_ok(), "the bodies of a block must be below 4 GiB");
+        bytes.resize(bytes.len() + COPY_BYTES, 0);
+        Self { bytes, spans }
+    }
+
+    /// Appends the bodies at the positions `start..end`.
+    #[inline(always)]
+    fn append_bodies(&self, start: u32, end: u32, output: &mut Vec<u8>) {
+        for &(offset, length) in self.spans.get(start as usize..end as usize).unwrap_or_default() {
+            let (bytes, length) = (&self.bytes[offset as usize..], length as usize);
+            let body_end = output.len() + length;
+            match length <= COPY_BYTES {
+                true => output.extend_from_slice(&bytes[..COPY_BYTES]),
+                false => output.extend_from_slice(&bytes[..length]),
+            }
+            output.truncate(body_end);
+        }
     }
 }
 
@@ -200,13 +231,28 @@ impl RowEncoder {
 }
 
 /// Replaces each entry's row index with its position.
-fn sort_by_position<T>(
+fn sort_by_position<T: Copy>(
     entries: impl Iterator<Item = (u32, T)>,
     positions: &[u32],
 ) -> Vec<(u32, T)> {
-    let mut entries = Vec::from_iter(entries.map(|(index, it)| (positions[index as usize], it)));
-    entries.sort_unstable_by_key(|entry| entry.0);
-    entries
+    let entries = Vec::from_iter(entries.map(|(index, it)| (positions[index as usize], it)));
+    if entries.is_empty() {
+        return entries;
+    }
+    // The rank of a position is the number of set bits before its own.
+    let mut words = vec![(0_u64, 0); positions.len().div_ceil(64)];
+    entries.iter().for_each(|entry| words[entry.0 as usize / 64].0 |= 1 << (entry.0 % 64));
+    let mut bit_count = 0;
+    for (bits, rank) in &mut words {
+        (*rank, bit_count) = (bit_count, bit_count + bits.count_ones());
+    }
+    assert_eq!(bit_count as usize, entries.len(), "a row has several entries");
+    let mut sorted = entries.clone();
+    for entry in entries {
+        let (bits, rank) = words[entry.0 as usize / 64];
+        sorted[(rank + (bits & !(u64::MAX << (entry.0 % 64))).count_ones()) as usize] = entry;
+    }
+    sorted
 }
 
 /// Removes the entries before position `end`, and yields each with its offset from `start`.
