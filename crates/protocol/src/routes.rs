@@ -52,20 +52,20 @@ impl Routes {
         records.fold(RowSet::from_count(config.row_count), |rows, it| rows.exclude_row(it.row))
     }
 
-    /// Returns the node that sends the messages of `shard` to `row`: the row's own replica, or its
-    /// *substitute*. Eligible siblings take a node's shards in turn.
+    /// Returns the nodes that can send the messages of `shard` to `row`: the row's own replica, or its
+    /// *substitutes*, in order of preference. That order rotates with `shard`, which spreads the load.
     ///
     /// Two intact rows confirm each other's rounds, so `row` trails them by a constant delay. With only
     /// one, every round needs a replica of a row that is not intact. That replica is then the
     /// substitute, because the intact row's digest is already there: a round takes one hop, not two.
-    pub fn find_sender(&self, config: &ClusterConfig, shard: ShardId, row: u8) -> NodeId {
+    pub fn list_senders(&self, config: &ClusterConfig, shard: ShardId, row: u8) -> Vec<NodeId> {
         let replicas = &config.get_placement(shard).replicas;
         let row_replica = replicas[usize::from(row)];
         // The only node of a row sends to nobody, so its substitution only moves its clients.
         if !self.is_substituted(row_replica)
             || config.iter_row_replicas(row).all(|(_, node)| node == row_replica)
         {
-            return row_replica;
+            return vec![row_replica];
         }
         let intact_rows = self.find_intact_rows(config);
         let is_eligible = |&node: &NodeId| {
@@ -77,6 +77,10 @@ impl Routes {
         if senders.is_empty() {
             senders.extend(siblings);
         }
-        shard.to_index().checked_rem(senders.len()).map_or(row_replica, |index| senders[index])
+        let Some(first_index) = shard.to_index().checked_rem(senders.len()) else {
+            return vec![row_replica];
+        };
+        senders.rotate_left(first_index);
+        senders
     }
 }

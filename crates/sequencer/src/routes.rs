@@ -285,7 +285,7 @@ impl RoutePlanner {
     }
 }
 
-/// Returns what the hops between rows add to a block's second execution. See [`Routes::find_sender`].
+/// Returns what the hops between rows add to a block's second execution. See [`Routes::list_senders`].
 fn compute_hop_delay(intact_rows: RowSet, context: &Context) -> Duration {
     let hop_count = CONFIRMING_ROW_COUNT.saturating_sub(intact_rows.count_rows()) as u32;
     context.max_round_trip / 2 * hop_count * ROUND_COUNT

@@ -13,6 +13,10 @@ use super::find_row;
 use super::grid::{Grid, count_saved_frames};
 use crate::context::Context;
 
+/// The substitutes that each send all rounds of a shard. With only one, a row would wait for every stall
+/// of every row that supplies it. See `journal/rounds-between-rows.md`.
+const SUBSTITUTE_COUNT: usize = 2;
+
 #[derive(Default)]
 pub(super) struct Layouts {
     /// The layout of the blocks before the first of `changes`.
@@ -123,20 +127,25 @@ impl RowLayout {
         let (config, routes) = (&context.feed.config, &context.feed.routes);
         let (mut targets, mut sent_shards) =
             (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
-        for (shard, row_replica) in config.iter_row_replicas(row) {
+        for (shard, _) in config.iter_row_replicas(row) {
             for holder in config.get_placement(shard).iter_holders() {
                 if find_row(holder, context) == Some(row) {
                     let is_executed = !context.feed.is_following(holder);
                     targets.entry(holder).or_default().extend(is_executed.then_some(shard));
                 }
             }
-            if routes.find_sender(config, shard, row) == context.node {
-                sent_shards.entry(row_replica).or_default().insert(shard);
-            }
         }
         let limits = &context.limits;
         let max_relayed_bytes = (count_saved_frames(targets.len()) * limits.frame_cost_bytes)
             .saturating_sub(limits.hop_cost_bytes * limits.worker_count.get());
+        // A relay would forward each late copy in frames of its own.
+        let sender_count = if max_relayed_bytes > 0 { 1 } else { SUBSTITUTE_COUNT };
+        for (shard, row_replica) in config.iter_row_replicas(row) {
+            let senders = routes.list_senders(config, shard, row);
+            if senders.iter().take(sender_count).any(|&sender| sender == context.node) {
+                sent_shards.entry(row_replica).or_default().insert(shard);
+            }
+        }
         Self {
             grid: (max_relayed_bytes > 0)
                 .then(|| Grid::new(targets.keys().copied().collect(), routes)),
