@@ -13,9 +13,9 @@
 //!
 //! A batch of disk format 2 is one without actors and memos.
 
-use std::ops::Range;
-
-use mergeledger_types::{ActorId, BodyView, CallerData, MAX_LEG_COUNT, OperationTable, PaymentId};
+use mergeledger_types::{
+    ActorId, BodyView, CallerData, Leg, MAX_LEG_COUNT, OperationTable, PaymentId,
+};
 
 use crate::body::{decode_body_into, decode_memo, encode_body, encode_memo, has_compact_form};
 use crate::flow::LEG_COST;
@@ -41,7 +41,7 @@ const ACTORS_FLAG: u64 = 2 * MAX_BATCH_OPERATION_COUNT as u64;
 struct Shape(u8);
 
 impl Shape {
-    /// Not a transfer, or one whose leg count or memo is invalid.
+    /// The operation has an encoded body. That is possible for a transfer too.
     const OTHER: Self = Self(0);
     const PLAIN: Self = Self::new(1, false, false);
     const MEMO_FLAG: u8 = 1 << 6;
@@ -71,8 +71,15 @@ pub fn encode_batches(operations: &OperationTable, output: &mut Vec<u8>) {
     }
 }
 
-fn encode_batch(operations: &OperationTable, indices: Range<usize>, output: &mut Vec<u8>) {
-    let rows = &operations.get_rows()[indices.clone()];
+/// Appends the operations at `indices` as one batch, so they must be at most [`MAX_BATCH_OPERATION_COUNT`].
+pub fn encode_batch(
+    operations: &OperationTable,
+    indices: impl ExactSizeIterator<Item = usize> + Clone,
+    output: &mut Vec<u8>,
+) {
+    assert!(indices.len() <= MAX_BATCH_OPERATION_COUNT, "{} operations in a batch", indices.len());
+    let table_rows = operations.get_rows();
+    let rows = indices.clone().map(|index| &table_rows[index]);
     let (mut legs, mut metadata, mut bodies) = (Vec::with_capacity(rows.len()), vec![], vec![]);
     let split_row = |row| match operations.get_body(row) {
         BodyView::Plain(leg) => {
@@ -94,25 +101,112 @@ fn encode_batch(operations: &OperationTable, indices: Range<usize>, output: &mut
             Shape::OTHER
         }
     };
-    let shapes: Vec<Shape> = rows.iter().map(split_row).collect();
-    output.reserve(16 * (rows.len() + metadata.len()) + 12 * legs.len() + bodies.len() + 64);
-    output.push(FORMAT_MARKER);
+    let shapes = rows.clone().map(split_row).collect();
     let actors = indices.map(|index| operations.get_actor(index));
-    if operations.may_have_actors() && actors.clone().any(|actor| actor != ActorId::NONE) {
-        push_varint(rows.len() as u64 | ACTORS_FLAG, output);
-        encode_packed(actors.map(|actor| actor.0.into()), output);
-    } else {
-        push_varint(rows.len() as u64, output);
+    let actors = operations.may_have_actors().then_some(actors);
+    let ids = rows.map(|row| row.id);
+    BodyColumns { shapes, metadata, legs, bodies }.encode_batch(ids, actors, output);
+}
+
+struct BodyColumns {
+    shapes: Vec<Shape>,
+    /// Each is a code and a reference.
+    metadata: Vec<(u16, u128)>,
+    legs: Vec<Leg>,
+    bodies: Vec<u8>,
+}
+
+impl BodyColumns {
+    #[inline(always)]
+    fn encode_batch(
+        &self,
+        ids: impl ExactSizeIterator<Item = PaymentId> + Clone,
+        actors: Option<impl ExactSizeIterator<Item = ActorId> + Clone>,
+        output: &mut Vec<u8>,
+    ) {
+        let Self { shapes, metadata, legs, bodies } = self;
+        output.reserve(16 * (ids.len() + metadata.len()) + 12 * legs.len() + bodies.len() + 64);
+        output.push(FORMAT_MARKER);
+        match actors.filter(|actors| actors.clone().any(|actor| actor != ActorId::NONE)) {
+            Some(actors) => {
+                push_varint(ids.len() as u64 | ACTORS_FLAG, output);
+                encode_packed(actors.map(|actor| actor.0.into()), output);
+            }
+            None => push_varint(ids.len() as u64, output),
+        }
+        encode_packed(ids.clone().map(|id| (id.0 >> 80) as u64), output);
+        encode_packed(ids.clone().map(|id| u64::from((id.0 >> 64) as u16)), output);
+        encode_packed(ids.map(|id| id.0 as u64), output);
+        encode_packed(shapes.iter().map(|shape| shape.0.into()), output);
+        encode_packed(metadata.iter().map(|&(code, _)| code.into()), output);
+        encode_packed(metadata.iter().map(|&(_, reference)| (reference >> 64) as u64), output);
+        encode_packed(metadata.iter().map(|&(_, reference)| reference as u64), output);
+        encode_legs(legs, output);
+        output.extend_from_slice(bodies);
     }
-    encode_packed(rows.iter().map(|row| (row.id.0 >> 80) as u64), output);
-    encode_packed(rows.iter().map(|row| u64::from((row.id.0 >> 64) as u16)), output);
-    encode_packed(rows.iter().map(|row| row.id.0 as u64), output);
-    encode_packed(shapes.iter().map(|shape| shape.0.into()), output);
-    encode_packed(metadata.iter().map(|&(code, _)| code.into()), output);
-    encode_packed(metadata.iter().map(|&(_, reference)| (reference >> 64) as u64), output);
-    encode_packed(metadata.iter().map(|&(_, reference)| reference as u64), output);
-    encode_legs(&legs, output);
-    output.extend_from_slice(&bodies);
+}
+
+/// Builds batches from plain transfers and from bodies that are encoded already.
+pub struct BatchBuilder {
+    ids: Vec<PaymentId>,
+    actors: Vec<ActorId>,
+    columns: BodyColumns,
+    /// The batches that are full.
+    output: Vec<u8>,
+}
+
+impl BatchBuilder {
+    pub fn with_capacity(operation_count: usize, body_bytes: usize) -> Self {
+        let count = operation_count.min(MAX_BATCH_OPERATION_COUNT);
+        let columns = BodyColumns {
+            shapes: Vec::with_capacity(count),
+            metadata: Vec::new(),
+            legs: Vec::with_capacity(count),
+            bodies: Vec::with_capacity(body_bytes),
+        };
+        let (ids, actors) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        Self { ids, actors, columns, output: Vec::new() }
+    }
+
+    #[inline]
+    pub fn push_plain_transfer(&mut self, id: PaymentId, actor: ActorId, leg: Leg) {
+        self.push_row(id, actor, Shape::PLAIN);
+        self.columns.legs.push(leg);
+    }
+
+    /// `body` must be the output of one [`encode_body`].
+    #[inline]
+    pub fn push_encoded_body(&mut self, id: PaymentId, actor: ActorId, body: &[u8]) {
+        self.push_row(id, actor, Shape::OTHER);
+        self.columns.bodies.extend_from_slice(body);
+    }
+
+    pub fn into_batches(mut self) -> Vec<u8> {
+        if !self.ids.is_empty() {
+            self.finish_batch();
+        }
+        self.output
+    }
+
+    #[inline(always)]
+    fn push_row(&mut self, id: PaymentId, actor: ActorId, shape: Shape) {
+        if self.ids.len() == MAX_BATCH_OPERATION_COUNT {
+            self.finish_batch();
+        }
+        self.ids.push(id);
+        self.actors.push(actor);
+        self.columns.shapes.push(shape);
+    }
+
+    fn finish_batch(&mut self) {
+        let Self { ids, actors, columns, output } = self;
+        columns.encode_batch(ids.iter().copied(), Some(actors.iter().copied()), output);
+        ids.clear();
+        actors.clear();
+        columns.shapes.clear();
+        columns.legs.clear();
+        columns.bodies.clear();
+    }
 }
 
 /// What admission needs to know about a batch. Reading it decodes no operation, and validates none.

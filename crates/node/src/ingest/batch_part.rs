@@ -4,7 +4,7 @@
 //! only one part of a batch sends it, once, and lists all indices of the other parts.
 
 use bytes::Bytes;
-use mergeledger_protocol::batch::{decode_batches, encode_batches};
+use mergeledger_protocol::batch::{decode_batches, encode_batch};
 use mergeledger_protocol::client::{OperationResult, Response};
 use mergeledger_protocol::status::NodeCounters;
 use mergeledger_types::{BlockNumber, MonotonicTime, OperationTable, Outcome, PaymentId};
@@ -48,7 +48,7 @@ impl BatchPart {
     #[cfg(test)]
     pub fn from_operations(request: u64, operations: &OperationTable) -> Self {
         let mut bytes = Vec::new();
-        encode_batches(operations, &mut bytes);
+        encode_batch(operations, 0..operations.len(), &mut bytes);
         let (arrival_time, cost, other_results) = Default::default();
         Self {
             address: ReplyAddress { connection: 1, request },
@@ -119,16 +119,14 @@ impl BatchPart {
         &self,
         operations: &OperationTable,
         first_index: usize,
-        indices: impl ExactSizeIterator<Item = u32>,
+        indices: impl ExactSizeIterator<Item = u32> + Clone,
     ) -> Bytes {
-        let (mut selected, mut bytes) = (OperationTable::default(), Vec::new());
-        selected.reserve_rows(indices.len());
-        for index in indices.map(|index| index as usize) {
+        for index in indices.clone().map(|index| index as usize) {
             let id = operations.get_rows()[first_index + index].id;
             assert_eq!(id, self.ids[index], "the rows from {first_index} belong to another part");
-            selected.push_from(operations, first_index + index);
         }
-        encode_batches(&selected, &mut bytes);
+        let mut bytes = Vec::new();
+        encode_batch(operations, indices.map(|index| first_index + index as usize), &mut bytes);
         bytes.into_boxed_slice().into()
     }
 

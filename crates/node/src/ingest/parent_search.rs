@@ -4,7 +4,6 @@
 //! is `None` because the parent has no outcome by then, or is a hold that is still open. Each replica
 //! extends that over the ID window when it stages the block.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use mergeledger_protocol::client::OperationResult;
@@ -21,7 +20,7 @@ pub(crate) struct ParentSource<'a> {
     /// See `ClusterConfig::find_legacy_end_block`.
     pub legacy_end_block: BlockNumber,
     pub actors: Actors,
-    /// Returns any of the given IDs that are open holds at or after the last searched block.
+    /// Returns any of the given IDs that are open holds at or after the last searched block, in their order.
     pub find_open_holds: &'a dyn Fn(&[PaymentId]) -> Vec<PaymentId>,
 }
 
@@ -59,8 +58,9 @@ impl ParentSearch<'_> {
             return Ok(ParentSearchResult::default());
         }
         let parents = Vec::from_iter(settlements.iter().map(|(_, it)| it.parent));
-        let open_holds = BTreeSet::from_iter((self.source.find_open_holds)(&parents));
-        settlements.retain(|(_, settlement)| !open_holds.contains(&settlement.parent));
+        let open_holds = (self.source.find_open_holds)(&parents);
+        let mut open_holds = open_holds.iter().peekable();
+        settlements.retain(|(_, settlement)| open_holds.next_if_eq(&&settlement.parent).is_none());
         if settlements.is_empty() {
             return Ok(ParentSearchResult::default());
         }

@@ -299,6 +299,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::history::page::export_block;
 
     /// Covers every field width, and a zero width for all fields at once.
     fn generate_block() -> impl Strategy<Value = DecidedBlock> {
@@ -356,10 +357,31 @@ mod tests {
         let [left, right] = [ids.clone(), ids.into_iter().rev().collect()].map(|ids| {
             let operations = ids.into_iter().map(|id| Operation { id, body: Body::Cancel });
             let decided = DecidedBlock::new(BlockNumber(1), 0, operations.collect());
-            MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded.decode_operations().unwrap()
+            let encoded = MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded;
+            assert!(export_block(&encoded).unwrap().decode() == encoded.decode_operations());
+            encoded.decode_operations().unwrap()
         });
         assert_eq!(left.operations.len(), 1000);
         assert!(left == right, "the order depends on the layout");
+    }
+
+    #[test]
+    fn export_of_several_batches_has_the_stored_records() {
+        let mut decided = DecidedBlock::default();
+        for index in 1..40_000 {
+            let (from, to) = (AccountId(index), AccountId(1));
+            let (id, leg) =
+                (PaymentId(index.into()), Leg { from, to, amount: 5, asset: AssetId(1) });
+            let settlement = Settlement::new(id, id, SettlementAction::Void).into_operation();
+            let (id, body, actual_legs) = match index % 3 {
+                0 => (settlement.id, (&settlement.body).into(), Some(std::slice::from_ref(&leg))),
+                _ => (id, BodyView::Plain(leg), None),
+            };
+            let actor = ActorId(index as u32 % 5);
+            decided.push_record(RecordView { id, body, refusal: None, actual_legs, actor });
+        }
+        let encoded = MemoryBlock::encode(&decided, KeyRange::EMPTY).encoded;
+        assert!(export_block(&encoded).unwrap().decode() == encoded.decode_operations());
     }
 
     /// The index rebuild clears the dense range of a replacement object's block.
@@ -391,6 +413,7 @@ mod tests {
             let mut loaded = MemoryBlock::load(decode(&encode(&original.encoded)).unwrap()).unwrap();
             let decoded = loaded.encoded.decode_operations().unwrap();
             prop_assert_eq!(list_sorted_records(&decoded), list_sorted_records(&decided));
+            prop_assert_eq!(export_block(&loaded.encoded).unwrap().decode(), Ok(decoded));
             original.outliers.sort();
             loaded.outliers.sort();
             prop_assert_eq!(&loaded.outliers, &original.outliers);

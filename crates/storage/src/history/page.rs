@@ -13,6 +13,7 @@
 
 mod annotations;
 mod encoder;
+mod export;
 
 use mergeledger_protocol::body::{
     decode_body, decode_body_into, decode_settlement_parent, skip_body,
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::annotations::Annotations;
 pub(super) use self::encoder::PageEncoder;
+pub(super) use self::export::export_block;
 
 /// The mean number of operations in a page is at most this.
 pub(super) const PAGE_OPERATION_COUNT: usize = 128;

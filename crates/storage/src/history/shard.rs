@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak, atomic::Ordering};
 
+use mergeledger_protocol::{DecodeError, client::ExportedBlock};
 use mergeledger_types::{BlockNumber, DecidedBlock, PaymentId, StoredOperation};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::block::{BlockHeader, MemoryBlock, OPERATION_BYTES};
+use super::block::{BlockHeader, EncodedBlock, MemoryBlock, OPERATION_BYTES};
 use super::checkpoint::{Checkpoint, write_checkpoint_file};
 use super::export::{
     BlockSequence, estimate_transfer_bytes, read_encoded_blocks, read_intact_prefix,
@@ -17,6 +18,7 @@ use super::lookup::{self, CandidateResolver, MemoryLookup};
 use super::maintenance::{
     Maintenance, compute_backlog_bytes_through, compute_flush_backlog_bytes, plan_flush,
 };
+use super::page::export_block;
 use super::recovery::{RecoveredShard, recover_shard};
 use super::repair::RepairState;
 use super::segment::Segment;
@@ -205,14 +207,34 @@ impl ShardStore {
         last_block: BlockNumber,
         operation_limit: usize,
     ) -> Result<(Vec<DecidedBlock>, BlockNumber), StorageError> {
-        let range = BlockRange { first: first_block.max(BlockNumber(1)), last: last_block };
+        let blocks = first_block..=last_block;
+        self.convert_blocks(blocks, operation_limit, EncodedBlock::decode_operations)
+    }
+
+    /// Like [`Self::read_blocks`], in the wire form. Its bytes are not those of [`ExportedBlock::encode`].
+    pub fn export_blocks(
+        &self,
+        first_block: BlockNumber,
+        last_block: BlockNumber,
+        operation_limit: usize,
+    ) -> Result<(Vec<ExportedBlock>, BlockNumber), StorageError> {
+        self.convert_blocks(first_block..=last_block, operation_limit, export_block)
+    }
+
+    fn convert_blocks<T>(
+        &self,
+        blocks: RangeInclusive<BlockNumber>,
+        operation_limit: usize,
+        convert_block: fn(&EncodedBlock) -> Result<T, DecodeError>,
+    ) -> Result<(Vec<T>, BlockNumber), StorageError> {
+        let range = BlockRange { first: BlockNumber(1).max(*blocks.start()), last: *blocks.end() };
         let get_size = |header: &BlockHeader| {
             (header.get_body_bytes() / OPERATION_BYTES as u64).max(header.operation_count.into())
         };
         let (blocks, covered_block) =
             self.read_any_blocks(range, operation_limit as u64, get_size)?;
         let decoded = blocks.iter().map(|block| {
-            block.decode_operations().map_err(|error| {
+            convert_block(block).map_err(|error| {
                 let name = format!(
                     "with block {} of shard {}",
                     block.header.block,

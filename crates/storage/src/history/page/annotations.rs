@@ -80,10 +80,19 @@ impl<'a> Annotations<'a> {
     ) -> Result<(), DecodeError> {
         let actors = self.actors.iter_values().map(|value| ActorId(value as u32));
         block.operations.set_actors(first_index as usize, actors);
+        self.decode_actual_legs(first_index, &mut block.actual_legs)
+    }
+
+    /// Appends each list with its row's index, plus `first_index`.
+    pub fn decode_actual_legs(
+        &self,
+        first_index: u32,
+        actual_legs: &mut Vec<(u32, Legs)>,
+    ) -> Result<(), DecodeError> {
         let mut input = self.actual_legs;
         while !input.is_empty() {
             let (index, legs) = (decode_varint(&mut input)? as u32, decode_leg_list(&mut input)?);
-            block.actual_legs.push((first_index.saturating_add(index), legs));
+            actual_legs.push((first_index.saturating_add(index), legs));
         }
         Ok(())
     }
