@@ -33,7 +33,7 @@ struct Arguments {
     /// Without copies of recent files, lookups read through the page cache.
     #[arg(long, default_value_t = 512)]
     recent_file_mib: usize,
-    /// As `history_cache_mib`. Up to half of it retains flushed blocks.
+    /// As `history_cache_mib`. Up to two thirds of it retains flushed blocks.
     #[arg(long, default_value_t = 2048)]
     cache_mib: u64,
 }

@@ -93,7 +93,7 @@ pub struct HistoryOptions {
     /// The bound on cached block filters and file directories, over all shards of the node.
     pub cache_bytes: usize,
     /// The bound on the filters and fences of the index, over all shards of the node. Retained blocks
-    /// use up to half of what those leave.
+    /// use up to three quarters of what those leave.
     pub index_memory_bytes: u64,
     /// The bound on copies of the newest segments and runs, over all shards of the node. A further
     /// quarter of it holds the filters of the newest blocks. With 0, no flushed block is retained either.

@@ -20,6 +20,9 @@ use super::query::Query;
 /// The retained blocks grow while lookups find one old ID for at most this many flushed ones. Retaining
 /// an ID costs about this fraction of reading it from a file.
 const MAX_FLUSHED_IDS_PER_OLD_HIT: usize = 256;
+/// Old hits beyond those pay for later flushes, of up to this fraction of the retained IDs. So a pause of
+/// the lookups, or the consecutive flushes of a backlog, evict nothing.
+const MAX_CREDIT_DIVISOR: usize = 8;
 /// This fraction of the retained blocks counts as old, and so does every earlier block.
 const OLD_BLOCK_DIVISOR: usize = 4;
 /// Bounds the copy of the block list at each flush, and fits a table's block index.
@@ -44,6 +47,8 @@ pub(super) struct RetainedBlocks {
     last_old_block: Option<BlockNumber>,
     /// Since the last flush.
     old_hit_count: AtomicUsize,
+    /// The flushed IDs that earlier old hits still pay for.
+    credit_id_count: usize,
 }
 
 impl RetainedBlocks {
@@ -57,9 +62,11 @@ impl RetainedBlocks {
     ) -> Self {
         let flushed_id_count: usize = flushed.iter().map(|block| block.get_id_count()).sum();
         let hit_count = self.old_hit_count.load(Ordering::Relaxed);
-        let max_id_count = match hit_count * MAX_FLUSHED_IDS_PER_OLD_HIT >= flushed_id_count {
-            true => self.id_count + flushed_id_count,
-            false => self.id_count.saturating_sub(flushed_id_count),
+        let credit_id_count = (self.credit_id_count + hit_count * MAX_FLUSHED_IDS_PER_OLD_HIT)
+            .checked_sub(flushed_id_count);
+        let max_id_count = match credit_id_count {
+            Some(_) => self.id_count + flushed_id_count,
+            None => self.id_count.saturating_sub(flushed_id_count),
         };
         let mut next = Self::default();
         if max_id_count > 0 && max_bytes > 0 {
@@ -74,7 +81,8 @@ impl RetainedBlocks {
             next.evict_blocks(max_id_count, max_bytes);
         }
         let last_old_block = next.blocks.get(next.blocks.len() / OLD_BLOCK_DIVISOR).map(|it| it.0);
-        Self { last_block: range.last, last_old_block, ..next }
+        let credit_id_count = credit_id_count.unwrap_or(0).min(next.id_count / MAX_CREDIT_DIVISOR);
+        Self { last_block: range.last, last_old_block, credit_id_count, ..next }
     }
 
     /// Records the blocks in which a lookup has found IDs, wherever they are stored.
@@ -167,15 +175,18 @@ mod tests {
     use super::*;
     use crate::history::key::KeyRange;
 
+    fn flush_block(retained: &RetainedBlocks, number: u64, id: PaymentId) -> RetainedBlocks {
+        let operations = [Operation { id, body: Body::Cancel }];
+        let decided = DecidedBlock::new(BlockNumber(number), 0, operations.into_iter().collect());
+        let block = Arc::new(MemoryBlock::encode(&decided, KeyRange::EMPTY));
+        retained.add_flush(BlockRange::from_block(decided.block), &[block], 1 << 30)
+    }
+
     /// Flushes each block by itself, after a hit in block 0.
     fn retain_blocks(block_count: u64, get_id: impl Fn(u64) -> PaymentId) -> RetainedBlocks {
         (1..=block_count).fold(RetainedBlocks::default(), |retained, number| {
-            let operations = [Operation { id: get_id(number), body: Body::Cancel }];
-            let decided =
-                DecidedBlock::new(BlockNumber(number), 0, operations.into_iter().collect());
-            let block = Arc::new(MemoryBlock::encode(&decided, KeyRange::EMPTY));
             retained.record_hits([BlockNumber(0)].into_iter());
-            retained.add_flush(BlockRange::from_block(decided.block), &[block], 1 << 30)
+            flush_block(&retained, number, get_id(number))
         })
     }
 
@@ -191,6 +202,16 @@ mod tests {
         let get_id = |_| PaymentId(7);
         assert_eq!(count_candidates(&retain_blocks(100, get_id), get_id(1)), Some(100));
         assert_eq!(count_candidates(&retain_blocks(2_000, get_id), get_id(1)), None);
+    }
+
+    #[test]
+    fn few_flushes_without_hits_evict_no_block() {
+        let mut retained = retain_blocks(80, |number| PaymentId(number.into()));
+        let first_blocks = Vec::from_iter((81..=91).map(|number| {
+            retained = flush_block(&retained, number, PaymentId(number.into()));
+            retained.find_range().unwrap().first.0
+        }));
+        assert_eq!(first_blocks, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 3]);
     }
 
     #[test]

@@ -53,11 +53,11 @@ impl IndexMemory {
         self.get_capacity_bytes() / 8 * 7 / self.shard_count.load(Ordering::Relaxed)
     }
 
-    /// Returns the memory for the retained blocks of a shard with `runs`: half of what would remain
-    /// during a merge of all of them.
+    /// Returns the memory for the retained blocks of a shard with `runs`: three quarters of what would
+    /// remain during a merge of all of them.
     pub fn compute_retention_bytes(&self, runs: &[Arc<Run>]) -> usize {
         let run_bytes: u64 = runs.iter().map(|run| run.fence_bytes + run.filter_bytes).sum();
-        (self.get_shard_bytes().saturating_sub(2 * run_bytes) / 2) as usize
+        (self.get_shard_bytes().saturating_sub(2 * run_bytes) / 4 * 3) as usize
     }
 
     /// Decides which sections of a shard's `runs` stay in memory, and frees all others.
