@@ -30,9 +30,11 @@ const MIN_READ_SPACING: Duration = Duration::from_millis(1);
 /// the distance to the client's next frame by this much. See `journal/early-cuts.md`.
 const OUTCOME_SPACING_DIVISOR: u32 = 8;
 
-/// While a node allows more slots than a client uses, reads also get up to this many frames per block
-/// interval. A read, unlike an operation, gains from every millisecond.
+/// Reads also get the slots that a node allows and a client does not use, up to this many frames per
+/// block interval. A read, unlike an operation, gains from every millisecond.
 const MAX_READ_FLUSHES_PER_BLOCK: u32 = 20;
+/// Without spare slots, reads get two frames per slot, up to this many. Among many callers they get none.
+const BASE_READ_FLUSHES_PER_BLOCK: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlushScope {
@@ -107,10 +109,11 @@ impl Pacer {
     /// Returns when reads may have a frame of their own, if their slot is later.
     pub fn find_read_flush_time(&self, schedule: Schedule) -> Option<MonotonicTime> {
         let used_count = self.limit_schedule(schedule).flushes_per_block;
-        let spare_count = self.slot_limit?.get().checked_sub(used_count)?;
-        (spare_count > used_count).then(|| {
-            self.read_time + schedule.block_interval / spare_count.min(MAX_READ_FLUSHES_PER_BLOCK)
-        })
+        let slot_limit = self.slot_limit.filter(|_| !self.has_many_callers())?.get();
+        let base_count = BASE_READ_FLUSHES_PER_BLOCK.min(2 * slot_limit);
+        let flush_count =
+            slot_limit.saturating_sub(used_count).clamp(base_count, MAX_READ_FLUSHES_PER_BLOCK);
+        Some(self.read_time + schedule.block_interval / flush_count)
     }
 
     pub fn record_flush(

@@ -230,7 +230,13 @@ fn reads_of_a_busy_writer_use_spare_slots_and_leave_its_batches_whole() {
     let (latency_millis, frame_count) = run_reads_beside_writes(48);
     assert!(latency_millis <= 13 && frame_count == 20, "{latency_millis} ms, {frame_count} frames");
     let (latency_millis, frame_count) = run_reads_beside_writes(4);
-    assert!(latency_millis >= 45 && frame_count == 20, "{latency_millis} ms, {frame_count} frames");
+    let is_expected = (20..=28).contains(&latency_millis) && frame_count == 20;
+    assert!(is_expected, "{latency_millis} ms, {frame_count} frames");
+    let (latency_millis, frame_count) = run_reads_beside_writes(2);
+    let is_expected = (45..=53).contains(&latency_millis) && frame_count == 10;
+    assert!(is_expected, "{latency_millis} ms, {frame_count} frames");
+    let (latency_millis, frame_count) = run_reads_beside_writes(1);
+    assert!(latency_millis >= 190 && frame_count == 5, "{latency_millis} ms, {frame_count} frames");
 }
 
 #[test]

@@ -11,6 +11,7 @@ impl Replica {
         if !self.sibling_requests.admit_message(from, &message, context) {
             return;
         }
+        self.record_sibling_progress(from, &message, context);
         let can_log_entries = self.can_log_entries(context);
         // Replicas with corrupt history may need each other's blocks before any of them can match.
         let can_serve_repair = self.has_matched()

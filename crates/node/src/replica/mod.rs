@@ -219,13 +219,16 @@ impl Replica {
             return Err(Rejection::Unavailable);
         };
         query.validate_keys(context)?;
+        let is_waiting = query.get_required_block() > open.execution.get_finished_block();
         if query.is_history_query() {
-            open.history_queries.queue_query(query, context)
-        } else if open.try_answer_inline(&query, inline_cost_sum, context) {
-            Ok(())
-        } else {
-            open.queries.queue_query(query, context)
+            open.history_queries.queue_query(query, context)?;
+        } else if !open.try_answer_inline(&query, inline_cost_sum, context) {
+            open.queries.queue_query(query, context)?;
         }
+        if is_waiting {
+            self.redirect_queries(context);
+        }
+        Ok(())
     }
 
     /// A pushed block that is far ahead leaves memory until the replica reaches it.
@@ -283,12 +286,12 @@ impl Replica {
         self.streams.intake.expire_archive_parts(context);
         self.repair_checkpoint(context);
         self.release_verified_results(context);
+        self.redirect_queries(context);
         let (is_current, finished_block) = (self.is_current(context), self.get_finished_block());
         if let Phase::Open(open) = &mut self.phase {
             open.has_complete_index = open.shard.store.is_index_complete();
             open.archive_queries.expire_queries(context);
             open.held_answers.expire_answers(context);
-            open.redirect_queries(context);
             open.sibling_digests.resend_unverified_digest(context);
             let (now, timeout) = (context.now, context.limits.query_timeout);
 

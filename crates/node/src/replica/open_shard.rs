@@ -18,7 +18,7 @@ use super::execution::Execution;
 use super::following::Followers;
 use super::held_answers::HeldAnswers;
 use super::maintenance::Maintenance;
-use super::queries::{PendingQuery, QueryQueue};
+use super::queries::{PendingQuery, QueryQueue, SiblingProgress};
 use super::repair::Repair;
 use super::shard::{Shard, ShardError};
 use super::sibling_digests::SiblingDigests;
@@ -35,6 +35,7 @@ pub(super) struct OpenShard {
     pub digests: CommittedDigests,
     pub state_history: StateHistory,
     pub sibling_digests: SiblingDigests,
+    pub sibling_progress: SiblingProgress,
     pub maintenance: Maintenance,
     pub queries: QueryQueue,
     /// Apart from `queries`, because they may wait for the disk.
@@ -77,6 +78,7 @@ impl OpenShard {
             state_history: StateHistory::new(checkpoint_block, digest.state),
             digests,
             sibling_digests: SiblingDigests::new(id),
+            sibling_progress: SiblingProgress::default(),
             maintenance: Maintenance::default(),
             queries: QueryQueue::default(),
             history_queries: QueryQueue::default(),
@@ -220,19 +222,6 @@ impl OpenShard {
     ) {
         let find_response = |query: &PendingQuery, _: &Context| {
             is_rejected(query).then_some(Response::Rejected(Rejection::Unavailable))
-        };
-        self.queries.end_queries(&find_response, context);
-        self.history_queries.end_queries(&find_response, context);
-    }
-
-    /// Sends the reads that wait for a block to the siblings that have had it for a while. A client
-    /// learns of a block from the two fastest rows, and its own may be neither.
-    pub fn redirect_queries(&mut self, context: &mut Context) {
-        let finished_block = self.execution.get_finished_block();
-        let find_response = |query: &PendingQuery, context: &Context| {
-            let block = query.get_required_block();
-            (block > finished_block && query.is_redirectable()).then_some(())?;
-            self.sibling_digests.find_faster_siblings(block, context).map(Response::Redirect)
         };
         self.queries.end_queries(&find_response, context);
         self.history_queries.end_queries(&find_response, context);

@@ -2,6 +2,7 @@
 
 mod lookups;
 mod partial_lookup;
+mod redirects;
 mod settlements;
 
 use std::collections::VecDeque;
@@ -13,10 +14,11 @@ use mergeledger_protocol::client::{
     MAX_SETTLEMENT_READ_ID_COUNT, Query, Rejection, Response,
 };
 use mergeledger_storage::{LookupTarget, ShardStore, StorageError};
-use mergeledger_types::{BlockNumber, MonotonicTime, Scope};
+use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, MonotonicTime, Scope};
 
 use self::lookups::answer_new_lookups;
 use self::partial_lookup::PartialLookup;
+pub(super) use self::redirects::SiblingProgress;
 use self::settlements::{list_targets, read_settlements};
 use super::shard::Shard;
 use super::{ReplicaEvent, Work};
@@ -74,10 +76,9 @@ impl PendingQuery {
         )
     }
 
-    /// Returns whether a caller waits for it, and any replica can answer it. An exact block may be pinned.
+    /// Returns whether a caller waits for it, and any replica can answer it.
     pub(super) fn is_redirectable(&self) -> bool {
         self.can_redirect
-            && matches!(self.selector, BlockSelector::AtLeast(_))
             && matches!(
                 self.query,
                 Query::ReadAccounts(_) | Query::FindPayments(_) | Query::ReadSettlements(..)
@@ -338,7 +339,11 @@ impl QueryTask {
             }
             Query::ExportPayments { first_block, ref accounts, operation_limit } => {
                 let page_size = page_size.min(operation_limit as usize);
-                let result = store.read_blocks(first_block, block, page_size);
+                let result = match (pending.scope.as_deref(), &accounts[..]) {
+                    (None, []) => store.export_blocks(first_block, block, page_size),
+                    (scope, _) => (store.read_blocks(first_block, block, page_size))
+                        .map(|(blocks, last)| (export_selection(blocks, scope, accounts), last)),
+                };
                 let first_block = first_block.max(BlockNumber(1));
                 if result.as_ref().is_err_and(StorageError::is_object_loss)
                     && let Some(last_block) = store.find_declared_loss_end(first_block)?
@@ -346,27 +351,32 @@ impl QueryTask {
                     let blocks = LostBlocks { first_block, last_block };
                     return Ok(Some(Response::Rejected(Rejection::BlocksLost(blocks))));
                 }
-                let (mut blocks, last_block) = result?;
-                // Before the selection, which must not depend on a hidden leg.
-                if let Some(scope) = &pending.scope {
-                    blocks.iter_mut().for_each(|decided| *decided = scope.filter_block(decided));
-                    blocks.retain(|decided| !decided.operations.is_empty());
-                }
-                if !accounts.is_empty() {
-                    blocks
-                        .iter_mut()
-                        .for_each(|decided| *decided = decided.select_accounts(accounts));
-                    blocks.retain(|decided| !decided.operations.is_empty());
-                }
-                Answer::ExportedBlocks {
-                    blocks: blocks.iter().map(ExportedBlock::encode).collect(),
-                    last_block,
-                }
+                let (blocks, last_block) = result?;
+                Answer::ExportedBlocks { blocks, last_block }
             }
             _ => unreachable!("the query reads the ledger"),
         };
         Ok(Some(pending.create_response(block, answer)))
     }
+}
+
+/// Keeps the operations that `scope` may read and, unless `accounts` is empty, that name one of those.
+fn export_selection(
+    blocks: Vec<DecidedBlock>,
+    scope: Option<&Scope>,
+    accounts: &[AccountId],
+) -> Vec<ExportedBlock> {
+    let export_block = |mut decided: DecidedBlock| {
+        // Before the selection, which must not depend on a hidden leg.
+        if let Some(scope) = scope {
+            decided = scope.filter_block(&decided);
+        }
+        if !accounts.is_empty() {
+            decided = decided.select_accounts(accounts);
+        }
+        (!decided.operations.is_empty()).then(|| ExportedBlock::encode(&decided))
+    };
+    blocks.into_iter().filter_map(export_block).collect()
 }
 
 fn filter_answer(answer: &mut Answer, scope: &Scope) {

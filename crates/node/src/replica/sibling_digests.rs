@@ -5,7 +5,6 @@
 //! A difference raises an alert and decides nothing: the committed digest does.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::peer::ReplicaMessage;
@@ -18,15 +17,12 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Of the digests that no sibling waits for, one in this many is sent. It renews a log lease.
 const SEND_INTERVAL_BLOCK_COUNT: u64 = 4;
-/// A read waits this long, and a round trip, for a block that siblings have. Rows normally finish within
-/// it of each other. See `journal/read-redirects.md`.
-const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct SiblingDigests {
     shard: ShardId,
-    /// From active replicas, of unfinished blocks, with their arrival times.
-    early_digests: BTreeMap<BlockNumber, BTreeMap<NodeId, (ShardDigest, MonotonicTime)>>,
+    /// From active replicas, of unfinished blocks.
+    early_digests: BTreeMap<BlockNumber, BTreeMap<NodeId, ShardDigest>>,
     /// Of the last finished block.
     newest: Option<(BlockNumber, ShardDigest)>,
     is_send_due: bool,
@@ -56,29 +52,6 @@ impl SiblingDigests {
         self.disputed_block > self.verified_block
     }
 
-    /// Returns the siblings that verified the unfinished `block`, or a later one, longer ago than a
-    /// redirect takes. The nearest is first.
-    pub fn find_faster_siblings(
-        &self,
-        block: BlockNumber,
-        context: &Context,
-    ) -> Option<Vec<NodeId>> {
-        self.early_digests.range(block..).find_map(|(_, digests)| {
-            let mut siblings =
-                Vec::from_iter(digests.iter().filter_map(|(&sibling, &(digest, time))| {
-                    let confirmations =
-                        digests.iter().filter(|it| *it.0 != sibling && it.1.0 == digest);
-                    let verification_time = confirmations.map(|it| it.1.1).min()?.max(time);
-                    let row = context.feed.config.find_node(sibling)?.row;
-                    let round_trip = context.outgoing.round_trips.get_row_round_trip(row);
-                    (context.has_elapsed(verification_time, MIN_REDIRECT_DELAY + round_trip))
-                        .then_some((round_trip, sibling))
-                }));
-            siblings.sort_unstable();
-            (!siblings.is_empty()).then(|| siblings.into_iter().map(|it| it.1).collect())
-        })
-    }
-
     /// Replies wait for the digest, so it is sent at once.
     pub fn record_own_digest(
         &mut self,
@@ -95,7 +68,7 @@ impl SiblingDigests {
             self.mark_verified(block);
         }
         let early_digests = self.early_digests.remove(&block).unwrap_or_default();
-        for (&sibling, &(other, _)) in &early_digests {
+        for (&sibling, &other) in &early_digests {
             self.record_comparison(sibling, block, other == digest, context);
         }
         self.is_send_due |= block.0.is_multiple_of(SEND_INTERVAL_BLOCK_COUNT);
@@ -115,10 +88,7 @@ impl SiblingDigests {
         if context.feed.config.get_placement(self.shard).replicas.contains(&sibling) {
             match own_digest {
                 Some(own) => self.record_comparison(sibling, block, own == digest, context),
-                None => {
-                    let digests = self.early_digests.entry(block).or_default();
-                    digests.entry(sibling).or_insert((digest, context.now)).0 = digest;
-                }
+                None => _ = self.early_digests.entry(block).or_default().insert(sibling, digest),
             }
         }
         if self.early_digests.len() as u64 > 2 * context.get_buffer_window() {

@@ -150,6 +150,11 @@ impl Streams {
         self.early_results = Some(Decisions { block, stage, entries, resolved });
     }
 
+    /// Returns the block and the stage of the last early results, until that block is finished.
+    pub fn find_early_position(&self) -> Option<(BlockNumber, DecisionStage)> {
+        self.early_results.as_ref().map(|results| (results.block, results.stage))
+    }
+
     /// Takes the decisions of `completed`.
     pub fn answer_block(&mut self, completed: &mut CompletedBlock, context: &mut Context) {
         let (block, stage) = (completed.block, DecisionStage::Finished);
