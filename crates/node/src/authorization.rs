@@ -120,6 +120,7 @@ pub(crate) fn check_request(request: &Request, scope: &Scope) -> Result<(), Deni
         Request::Query { query, .. } => match query {
             Query::ReadAccounts(_)
             | Query::FindPayments(_)
+            | Query::FindPaymentsWithHolds(_)
             | Query::ReadSettlements(..)
             | Query::ExportPayments { .. }
             | Query::GetBlockTime(_)
@@ -185,6 +186,7 @@ mod tests {
         vec![
             (Query::ReadAccounts(vec![]), READ),
             (Query::FindPayments(vec![]), READ),
+            (Query::FindPaymentsWithHolds(vec![]), READ),
             (Query::ReadSettlements(vec![], mergeledger_types::SettlementRange::NONE, None), READ),
             (Query::PinBlock, READ),
             (Query::ScanAccounts { cursor: 0 }, READ),

@@ -150,7 +150,10 @@ fn estimate_memory_bytes(request: &Request) -> usize {
     const OVERHEAD_BYTES: usize = 512;
     let list_bytes = match request {
         Request::Submit { batch, .. } => batch.len(),
-        Request::Query { query: Query::FindPayments(ids), .. } => size_of_val(&ids[..]),
+        Request::Query {
+            query: Query::FindPayments(ids) | Query::FindPaymentsWithHolds(ids),
+            ..
+        } => size_of_val(&ids[..]),
         Request::Query {
             query: Query::ReadAccounts(ids) | Query::ExportPayments { accounts: ids, .. },
             ..

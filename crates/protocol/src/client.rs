@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use mergeledger_types::{
-    Account, AccountId, BlockNumber, DecidedBlock, Denial, Legs, Lineage, NodeId, OperationTable,
-    Outcome, PaymentId, PaymentSettlements, Refusal, Scope, SettlementRange, ShardId, ShardSummary,
-    StoredOperation,
+    Account, AccountId, BlockNumber, DecidedBlock, Denial, HoldStatus, Legs, Lineage, NodeId,
+    OperationTable, Outcome, ParentState, PaymentId, PaymentSettlements, Refusal, Scope,
+    SettlementRange, ShardId, ShardSummary, StoredOperation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +148,8 @@ pub enum Query {
     /// The range skips those that the scope, a token's, may not read. That scope is ignored unless
     /// the caller's certificate may read all accounts.
     ReadSettlements(Vec<PaymentId>, SettlementRange, Option<Box<Scope>>),
+    /// Like `FindPayments`, but also returns what remains of each hold, unless that needs the archive.
+    FindPaymentsWithHolds(Vec<PaymentId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,6 +268,26 @@ pub enum Answer {
     HistoryHash(Option<HistoryHash>),
     /// In request order.
     Settlements(Vec<Option<PaymentSettlements>>),
+    /// Both are in request order. Only a committed hold can have a remainder, and a replica may omit it.
+    PaymentsWithHolds {
+        #[serde(with = "crate::body::answers")]
+        payments: Vec<Option<StoredOperation>>,
+        remainders: Vec<Option<HoldRemainder>>,
+    },
+}
+
+/// What the settlements of a hold have left of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldRemainder {
+    pub amount: u64,
+    pub status: HoldStatus,
+}
+
+impl HoldRemainder {
+    /// Returns `None` unless `state` is that of a hold.
+    pub fn from_state(state: &ParentState) -> Option<Self> {
+        Some(Self { amount: state.legs.first()?.remainder, status: state.hold?.status })
+    }
 }
 
 /// Of the blocks from the requested first block to `last_block`.

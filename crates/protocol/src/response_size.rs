@@ -35,7 +35,9 @@ impl Answer {
         match self {
             Self::Accounts(accounts) => 64 * accounts.len(),
             Self::AccountPage { accounts, .. } => 64 * accounts.len(),
-            Self::Payments(payments) => 256 * payments.len(),
+            Self::Payments(payments) | Self::PaymentsWithHolds { payments, .. } => {
+                256 * payments.len()
+            }
             Self::Settlements(payments) => {
                 payments.iter().flatten().map(|it| 256 * (1 + it.settlements.len())).sum()
             }

@@ -78,7 +78,9 @@ fn estimate_memory_bytes(response: &Response) -> usize {
         }
         Response::Answer { answer, .. } => match answer {
             Answer::Accounts(accounts) => size_of_val(&accounts[..]),
-            Answer::Payments(payments) => size_of_val(&payments[..]),
+            Answer::Payments(payments) | Answer::PaymentsWithHolds { payments, .. } => {
+                size_of_val(&payments[..])
+            }
             Answer::AccountPage { accounts, .. } => size_of_val(&accounts[..]),
             _ => 0,
         },

@@ -193,7 +193,10 @@ impl ReplicaReader {
                 state.settlements.extend(settlements);
                 return self.create_settlements_query();
             }
-            Answer::Accounts(_) | Answer::BlockTime(_) | Answer::HistoryHash(_) => {
+            Answer::Accounts(_)
+            | Answer::BlockTime(_)
+            | Answer::HistoryHash(_)
+            | Answer::PaymentsWithHolds { .. } => {
                 panic!("node {} answered a query that was not sent", self.node)
             }
         })

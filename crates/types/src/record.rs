@@ -26,6 +26,13 @@ pub struct StoredOperation {
 }
 
 impl StoredOperation {
+    pub fn find_committed_hold(&self) -> Option<&crate::Hold> {
+        match &self.operation.body {
+            crate::Body::Hold(hold) if self.outcome.get_refusal().is_none() => Some(hold),
+            _ => None,
+        }
+    }
+
     /// Creates a record without actual legs or an actor.
     pub fn new(operation: Operation, outcome: Outcome) -> Self {
         assert_eq!(outcome.get_amount(), None, "an outcome with an amount needs actual legs");

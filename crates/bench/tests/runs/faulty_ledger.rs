@@ -118,6 +118,7 @@ impl FaultyLedger {
             Query::Summarize => Answer::Summary(self.ledger.summarize_block(block)?),
             Query::ExportPayments { .. }
             | Query::ReadSettlements(..)
+            | Query::FindPaymentsWithHolds(_)
             | Query::GetBlockTime(_)
             | Query::HashHistory { .. } => {
                 panic!("the benchmark does not export")

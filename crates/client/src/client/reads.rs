@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Rejection, Request, Response,
+    Answer, BlockSelector, HoldRemainder, MAX_READ_KEY_COUNT, Query, Rejection, Request, Response,
 };
 use mergeledger_types::{AccountId, BlockNumber, PaymentId, StoredOperation};
 
@@ -81,21 +81,63 @@ impl Client {
             .run_call(ids.len(), |core, now| core.find_payments(now, ids, consistency))
             .await?
         {
-            Reply::Payments(records) => {
-                let missing_ids = Vec::from_iter(
-                    ids.iter()
-                        .zip(&records)
-                        .filter(|(id, it)| it.is_none() && id.is_settlement())
-                        .map(|it| *it.0),
-                );
-                let reserved_records = Box::pin(self.find_reserved_records(&missing_ids)).await?;
-                let complete_record = |(id, record): (_, Option<_>)| {
-                    self.scope.filter_record(record.or_else(|| reserved_records.get(id).cloned())?)
-                };
-                Ok(ids.iter().zip(records).map(complete_record).collect())
-            }
+            Reply::Payments(records) => self.complete_records(ids, records).await,
             _ => Err(ClientError::UnexpectedResponse),
         }
+    }
+
+    /// Like [`Self::find_ledger_payments`]. Each committed hold comes with its remainder, which usually
+    /// takes no second round trip.
+    #[doc(hidden)]
+    pub async fn find_payments_with_holds(
+        &self,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> Result<(Vec<Option<StoredOperation>>, BTreeMap<u32, HoldRemainder>), ClientError> {
+        self.check_consistency(consistency)?;
+        let consistency = self.include_further_drivers(consistency);
+        let call = self
+            .run_call(ids.len(), |core, now| core.find_payments_with_holds(now, ids, consistency));
+        let Reply::PaymentsWithHolds(records, mut remainders) = call.await? else {
+            return Err(ClientError::UnexpectedResponse);
+        };
+        let records = self.complete_records(ids, records).await?;
+        remainders.retain(|&index, _| records[index as usize].is_some());
+        let (indices, hold_ids): (Vec<u32>, Vec<_>) = ((0..).zip(&records))
+            .filter_map(|(index, record)| Some((index, record.as_ref()?)))
+            .filter(|(index, it)| {
+                it.find_committed_hold().is_some() && !remainders.contains_key(index)
+            })
+            .map(|(index, record)| (index, record.operation.id))
+            .unzip();
+        if !hold_ids.is_empty() {
+            // The session includes the block of every answer so far.
+            let states = Box::pin(self.read_ledger_states(&hold_ids, Consistency::Session)).await?;
+            for (index, state) in indices.into_iter().zip(states) {
+                let remainder = state.as_ref().and_then(HoldRemainder::from_state);
+                remainders.insert(index, remainder.ok_or(ClientError::UnexpectedResponse)?);
+            }
+        }
+        Ok((records, remainders))
+    }
+
+    /// Adds the records with reserved IDs, and removes what the client's scope may not read.
+    async fn complete_records(
+        &self,
+        ids: &[PaymentId],
+        records: Vec<Option<StoredOperation>>,
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        let missing_ids = Vec::from_iter(
+            ids.iter()
+                .zip(&records)
+                .filter(|(id, it)| it.is_none() && id.is_settlement())
+                .map(|it| *it.0),
+        );
+        let reserved_records = Box::pin(self.find_reserved_records(&missing_ids)).await?;
+        let complete_record = |(id, record): (_, Option<_>)| {
+            self.scope.filter_record(record.or_else(|| reserved_records.get(id).cloned())?)
+        };
+        Ok(ids.iter().zip(records).map(complete_record).collect())
     }
 
     /// Returns the time of the block that decided `stored`, in microseconds since the Unix epoch.

@@ -5,6 +5,8 @@
 //! execute, so its retry adds load; it needs evidence against the node, and a healthy replica or a retry
 //! budget.
 
+mod stalls;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
@@ -216,10 +218,8 @@ impl Dispatcher {
         const RETRY_DELAY: Duration = Duration::from_millis(25);
         self.detach_task(id);
         let tracked = self.tasks.get_mut(&id).expect("the task exists");
-        let is_healthy =
-            |&&node: &&NodeId| self.router.get_health_state(node) == HealthState::Healthy;
-        // Siblings that have the block answer, so a read is redirected again only after they restart.
-        match (tracked.task.target, nodes.iter().find(is_healthy)) {
+        // A sibling redirects the read again only if it has fallen behind two others since.
+        match (tracked.task.target, nodes.iter().find(|&&node| self.router.can_take_reads(node))) {
             (Target::Shard(_), Some(&node)) => {
                 tracked.state = TaskState::Queued { node };
                 let (link, task) = (self.router.get_link(node), &tracked.task);
@@ -402,20 +402,32 @@ impl Dispatcher {
         let queued_cost = link.get_queue(TaskKind::Batch).get_queued_cost();
         let has_spare_capacity = link.pacer.slot_limit.is_some_and(|limit| limit.get() > 1)
             && !link.credit.is_exceeded_by(queued_cost);
+        let has_reads = TaskKind::READS.iter().any(|&kind| !link.get_queue(kind).is_empty());
         if mem::take(&mut link.needs_probe)
-            || has_task && link.health.start_routine_probe(now, has_spare_capacity, &self.progress)
+            || has_task
+                && link.health.start_routine_probe(
+                    now,
+                    has_spare_capacity,
+                    has_reads,
+                    &self.progress,
+                )
         {
             builder.push_request(PROBE_REQUEST_ID, Request::Ping, 0);
             self.statistics.probe_count += 1;
         }
-        let mut read_key_count = 0;
+        let (mut read_key_count, mut query_count) = (0, 0);
         for kind in kinds {
             while let Some(id) = self.router.get_link(node).find_sendable_task(now, kind) {
                 let item_count = self.start_attempt(now, node, id, &mut builder);
-                read_key_count += if TaskKind::READS.contains(&kind) { item_count } else { 0 };
+                if TaskKind::READS.contains(&kind) {
+                    (read_key_count, query_count) = (read_key_count + item_count, query_count + 1);
+                }
             }
         }
         let link = self.router.get_link(node);
+        if query_count > 0 {
+            link.pacer.query_count = query_count;
+        }
         if TaskKind::READS.iter().any(|&kind| !link.get_queue(kind).is_empty()) {
             read_key_count = usize::MAX;
         }
@@ -625,12 +637,14 @@ impl Dispatcher {
             let previous_node = tracked.failed_node.unwrap_or(node);
             node = self.router.find_next_reachable_node(previous_node).unwrap_or(node);
         }
+        let substitute = stalls::find_substitute(&self.router, &tracked.task, node, &self.progress);
+        let node = substitute.unwrap_or(node);
         tracked.state = TaskState::Queued { node };
         let (link, kind) = (self.router.get_link(node), tracked.task.get_kind());
         let is_urgent_retry = tracked.failed_node.is_some()
             && tracked.archive_states.is_empty()
             && link.pacer.get_period() == 1;
-        link.is_urgent |= kind == TaskKind::Control || is_urgent_retry;
+        link.is_urgent |= kind == TaskKind::Control || is_urgent_retry || substitute.is_some();
         link.get_queue(kind).insert_task(tracked.task.get_caller(), id, tracked.task.get_cost());
     }
 

@@ -19,6 +19,11 @@ const MIN_ROUND_TRIP_SAMPLE_COUNT: u64 = 4;
 /// Replaces `ROUTINE_PROBE_INTERVAL` for a node with few callers and spare credit. A reply is not due
 /// until its block ends, so only a probe finds a pause in time to resend for the next cut.
 const FREQUENT_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// Replaces `FREQUENT_PROBE_INTERVAL` for a frame with reads.
+const READ_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// Reads avoid a node that is silent for this long after a frequent probe's answer was due, or for its
+/// round trip if that is longer. See `journal/read-redirects.md`.
+const STALL_TIMEOUT: Duration = Duration::from_millis(20);
 const FREQUENT_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Probe timeouts grow by at most this much while most rows answer slowly.
@@ -140,6 +145,8 @@ struct Probe {
     /// The client had no recent frame from the node, so it routed without knowing the node's state.
     is_first_contact: bool,
     min_timeout: Duration,
+    /// Of a frequent probe, until its node counts as stalled.
+    stall_wait_start_time: Option<MonotonicTime>,
 }
 
 pub struct Health {
@@ -154,6 +161,8 @@ pub struct Health {
     skip_time: Option<MonotonicTime>,
     /// Whether the node's last frame had a state other than `LagState::Current`.
     has_reported_lag: bool,
+    /// Whether the node has sent no frame since it exceeded `STALL_TIMEOUT`.
+    is_stalled: bool,
     last_frame_time: MonotonicTime,
     probe: Option<Probe>,
     /// The node's distance: the fastest of its probes.
@@ -177,6 +186,7 @@ impl Default for Health {
             has_skipped_batch: false,
             skip_time: None,
             has_reported_lag: false,
+            is_stalled: false,
             last_frame_time: MonotonicTime::default(),
             probe: None,
             min_round_trip: None,
@@ -221,6 +231,7 @@ impl Health {
                 send_time: now,
                 min_timeout: PROBE_TIMEOUT,
                 reference_block: progress.finished_block,
+                stall_wait_start_time: None,
             });
             // Many clients probe a node that is catching up, and it needs its CPU.
             let is_suspected = self.state != HealthState::Healthy;
@@ -236,15 +247,18 @@ impl Health {
         &mut self,
         now: MonotonicTime,
         has_spare_capacity: bool,
+        has_reads: bool,
         progress: &ClusterProgress,
     ) -> bool {
+        let interval = if has_reads { READ_PROBE_INTERVAL } else { FREQUENT_PROBE_INTERVAL };
         if has_spare_capacity
             && self.is_responsive()
-            && now + PROBE_INTERVAL >= self.next_probe_time + FREQUENT_PROBE_INTERVAL
+            && now + PROBE_INTERVAL >= self.next_probe_time + interval
         {
             self.next_probe_time = now;
             self.start_probe(now, progress);
-            self.probe.as_mut().expect("the probe was due").min_timeout = FREQUENT_PROBE_TIMEOUT;
+            let probe = self.probe.as_mut().expect("the probe was due");
+            (probe.min_timeout, probe.stall_wait_start_time) = (FREQUENT_PROBE_TIMEOUT, Some(now));
             return true;
         }
         let needs_sample = progress.round_trip_sample_count < MIN_ROUND_TRIP_SAMPLE_COUNT;
@@ -259,6 +273,28 @@ impl Health {
             now - probe.send_time > progress.get_probe_timeout(now, probe.min_timeout) / 2
         };
         self.state == HealthState::Healthy && self.probe.as_ref().is_some_and(is_late)
+    }
+
+    /// Returns when the node counts as stalled, unless more of its bytes arrive.
+    pub fn find_stall_time(&self, progress: &ClusterProgress) -> Option<MonotonicTime> {
+        let start_time = self.probe.as_ref()?.stall_wait_start_time?;
+        let round_trip = self.get_round_trip(progress);
+        let receive_time = self.last_frame_time.max(self.partial_frame_time);
+        Some(receive_time.max(start_time + round_trip) + STALL_TIMEOUT.max(round_trip))
+    }
+
+    /// Returns true if the node has just begun to count as stalled.
+    pub fn check_stall(&mut self, now: MonotonicTime, progress: &ClusterProgress) -> bool {
+        let stall_time = self.find_stall_time(progress).filter(|&time| time <= now);
+        let (Some(stall_time), Some(probe)) = (stall_time, &mut self.probe) else { return false };
+        // A late check shows that this process was delayed, so it may have frames that it has not read.
+        self.is_stalled = now - stall_time <= STALL_TIMEOUT / 2;
+        probe.stall_wait_start_time = (!self.is_stalled).then_some(now);
+        self.is_stalled
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
     }
 
     pub fn is_behind(&self) -> bool {
@@ -300,7 +336,7 @@ impl Health {
 
     /// A node's own report of lag moves new work away. Only a probe or a rejection causes resends.
     pub fn record_frame(&mut self, now: MonotonicTime, lag: LagState) {
-        self.last_frame_time = now;
+        (self.last_frame_time, self.is_stalled) = (now, false);
         self.has_reported_lag = lag != LagState::Current;
         if self.has_reported_lag {
             self.degrade_state(now, HealthState::Recovering);

@@ -29,7 +29,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mergeledger_protocol::client::{Request, RequestFrame, Response, ResponseFrame};
+use mergeledger_protocol::client::{HoldRemainder, Request, RequestFrame, Response, ResponseFrame};
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
     AccountId, BlockNumber, Lineage, MonotonicTime, NodeId, OperationTable, PaymentId,
@@ -108,6 +108,8 @@ pub enum Reply {
     Accounts(Vec<AccountAtBlock>),
     /// For [`ClientCore::find_payments`].
     Payments(Vec<Option<StoredOperation>>),
+    /// For [`ClientCore::find_payments_with_holds`]. The remainders are by index, and may be incomplete.
+    PaymentsWithHolds(Vec<Option<StoredOperation>>, BTreeMap<u32, HoldRemainder>),
     /// For [`ClientCore::read_settlements`].
     Settlements(Vec<Option<PaymentSettlements>>),
     /// For the calls that send one request. It is never a rejection, and its kind matches the
@@ -142,6 +144,8 @@ pub struct ClientCore {
     discovery: Discovery,
     /// The highest `config_version` of any frame.
     announced_config_version: u64,
+    /// The highest `last_cut_block` of any frame.
+    cut_block: BlockNumber,
     /// Its route also serves the requests that any node can answer.
     default_shard: ShardId,
     last_call: CallId,
@@ -175,6 +179,7 @@ impl ClientCore {
             monitor: Monitor::new(default_shard),
             discovery: Discovery::new(seed),
             announced_config_version: 0,
+            cut_block: BlockNumber(0),
             options,
             last_call: CallId(0),
             next_deadline: None,
@@ -271,6 +276,16 @@ impl ClientCore {
         self.begin_read(now, Keys::Payments(ids.to_vec()), consistency)
     }
 
+    /// Like [`Self::find_payments`], with the remainders of holds.
+    pub fn find_payments_with_holds(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[PaymentId],
+        consistency: Consistency,
+    ) -> CallId {
+        self.begin_read(now, Keys::PaymentsWithHolds(ids.to_vec()), consistency)
+    }
+
     /// Reads each ID's state at its own block, without its settlements.
     pub fn read_settlements(
         &mut self,
@@ -339,6 +354,7 @@ impl ClientCore {
             frame.responses.iter().any(|(_, it)| matches!(it, Response::Executed { .. }));
         frame.credit.inspect(|&credit| link.credit.renew_credit(now, credit));
         self.dispatcher.progress.last_frame_time = now;
+        self.cut_block = self.cut_block.max(frame.progress.last_cut_block);
         for (request_id, response) in frame.responses {
             match response {
                 Response::Pong if request_id == PROBE_REQUEST_ID => {
@@ -400,10 +416,13 @@ impl ClientCore {
         );
         self.dispatcher.refresh_routes();
         self.discovery.check_routes(now, &mut self.dispatcher);
+        self.dispatcher.resend_stalled_reads(now);
         let flush_time = self.flush_links(now, outputs);
+        let stall_time = self.dispatcher.find_next_stall_time(now);
         let failure_time = (!self.dispatcher.failures.is_empty()).then_some(now);
         let monitor_time = self.monitor.get_next_deadline(&self.dispatcher);
-        let deadlines = [flush_time, failure_time, monitor_time, self.session.get_next_deadline()];
+        let deadlines =
+            [flush_time, stall_time, failure_time, monitor_time, self.session.get_next_deadline()];
         self.next_deadline = deadlines.into_iter().flatten().min();
     }
 
@@ -454,8 +473,8 @@ impl ClientCore {
     fn begin_read(&mut self, now: MonotonicTime, keys: Keys, consistency: Consistency) -> CallId {
         let (call, deadline) = self.begin_call(now, self.options.timeout);
         let minimum_block = consistency.get_minimum_block(self.get_newest_block());
-        let finished_block = self.dispatcher.progress.finished_block;
-        if self.session.reads.add_call(call, deadline, keys, minimum_block, finished_block) {
+        let cut_block = self.cut_block.max(self.dispatcher.progress.finished_block);
+        if self.session.reads.add_call(call, deadline, keys, minimum_block, cut_block) {
             self.request_poll(now);
         }
         call

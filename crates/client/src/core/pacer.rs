@@ -35,6 +35,9 @@ const OUTCOME_SPACING_DIVISOR: u32 = 8;
 const MAX_READ_FLUSHES_PER_BLOCK: u32 = 20;
 /// Without spare slots, reads get two frames per slot, up to this many. Among many callers they get none.
 const BASE_READ_FLUSHES_PER_BLOCK: u32 = 8;
+/// Each query delays the next of those frames by this much. Its fixed cost, which exceeds that of a few
+/// keys, then takes about 2% of a node's core per client.
+const SPACING_PER_QUERY: Duration = Duration::from_micros(150);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlushScope {
@@ -67,6 +70,8 @@ pub struct Pacer {
     next_read_time: MonotonicTime,
     /// Of the last flush with reads.
     read_time: MonotonicTime,
+    /// The queries of that flush.
+    pub query_count: u32,
     /// The moving average of the bytes per block interval, as of `flush_time`.
     interval_bytes: f64,
     flush_time: MonotonicTime,
@@ -113,7 +118,8 @@ impl Pacer {
         let base_count = BASE_READ_FLUSHES_PER_BLOCK.min(2 * slot_limit);
         let flush_count =
             slot_limit.saturating_sub(used_count).clamp(base_count, MAX_READ_FLUSHES_PER_BLOCK);
-        Some(self.read_time + schedule.block_interval / flush_count)
+        let spacing = schedule.block_interval / flush_count;
+        Some(self.read_time + spacing.max(SPACING_PER_QUERY * self.query_count))
     }
 
     pub fn record_flush(

@@ -11,7 +11,8 @@ use std::mem;
 use std::time::Duration;
 
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Query, Request,
+    Answer, BlockSelector, HoldRemainder, MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Query,
+    Request,
 };
 use mergeledger_types::{
     AccountId, BlockNumber, MonotonicTime, PaymentId, PaymentSettlements, SettlementRange,
@@ -47,6 +48,7 @@ pub enum Keys {
     /// Accounts to read each at its own block.
     Accounts(Vec<AccountId>),
     Payments(Vec<PaymentId>),
+    PaymentsWithHolds(Vec<PaymentId>),
     Settlements(Vec<PaymentId>),
 }
 
@@ -56,7 +58,7 @@ impl Keys {
             Self::Snapshot(ids) | Self::Accounts(ids) => {
                 shard_count.get_account_shard(*ids.get(index)?)
             }
-            Self::Payments(ids) | Self::Settlements(ids) => {
+            Self::Payments(ids) | Self::PaymentsWithHolds(ids) | Self::Settlements(ids) => {
                 shard_count.get_payment_shard(*ids.get(index)?)
             }
         })
@@ -69,6 +71,9 @@ impl Keys {
                 (Query::ReadAccounts(vec![]), MAX_READ_KEY_COUNT)
             }
             Self::Payments(_) => (Query::FindPayments(vec![]), MAX_READ_KEY_COUNT),
+            Self::PaymentsWithHolds(_) => {
+                (Query::FindPaymentsWithHolds(vec![]), MAX_READ_KEY_COUNT)
+            }
             Self::Settlements(_) => (
                 Query::ReadSettlements(vec![], SettlementRange::NONE, None),
                 MAX_SETTLEMENT_READ_ID_COUNT,
@@ -88,6 +93,8 @@ struct Call {
     accounts: Vec<AccountAtBlock>,
     payments: Vec<Option<StoredOperation>>,
     settlements: Vec<Option<PaymentSettlements>>,
+    /// Of the holds among `payments`, by index.
+    remainders: BTreeMap<u32, HoldRemainder>,
 }
 
 /// The next query of one kind for one shard and selector.
@@ -112,7 +119,8 @@ impl Reads {
         }
     }
 
-    /// Without `minimum_block`, the call waits for a barrier. Returns true if the call needs a poll
+    /// Without `minimum_block`, the call waits for a barrier. `cut_block` is known to exist.
+    /// Returns true if the call needs a poll
     /// before the next scheduled one.
     pub fn add_call(
         &mut self,
@@ -120,7 +128,7 @@ impl Reads {
         deadline: MonotonicTime,
         keys: Keys,
         minimum_block: Option<BlockNumber>,
-        finished_block: BlockNumber,
+        cut_block: BlockNumber,
     ) -> bool {
         let first_shard = keys.get_shard(self.shard_count, 0);
         let missing_account = AccountAtBlock { block: BlockNumber(0), account: None };
@@ -129,7 +137,7 @@ impl Reads {
             Keys::Snapshot(ids) | Keys::Accounts(ids) => {
                 accounts.resize(ids.len(), missing_account)
             }
-            Keys::Payments(ids) => payments.resize(ids.len(), None),
+            Keys::Payments(ids) | Keys::PaymentsWithHolds(ids) => payments.resize(ids.len(), None),
             Keys::Settlements(ids) => settlements.resize(ids.len(), None),
         }
         let selector = BlockSelector::AtLeast(BlockNumber(0));
@@ -143,11 +151,12 @@ impl Reads {
             accounts,
             payments,
             settlements,
+            remainders: BTreeMap::new(),
         };
         let slot = self.calls.insert_call(deadline, call);
         match minimum_block {
             Some(block)
-                if block > finished_block
+                if block > cut_block
                     && let Some(shard) = first_shard =>
             {
                 self.block_waiters.entry((block, shard)).or_default().push(slot);
@@ -235,6 +244,14 @@ impl Reads {
             Answer::Payments(payments) => {
                 for (origin, value) in origins.iter().zip(payments) {
                     self.record_value(selector, origin, |call, index| call.payments[index] = value);
+                }
+            }
+            Answer::PaymentsWithHolds { payments, remainders } => {
+                for ((origin, value), remainder) in origins.iter().zip(payments).zip(remainders) {
+                    self.record_value(selector, origin, |call, index| {
+                        call.payments[index] = value;
+                        call.remainders.extend(remainder.map(|it| (origin.index, it)));
+                    });
                 }
             }
             Answer::Settlements(settlements) => {
@@ -375,6 +392,7 @@ impl Call {
         stage.deadline = stage.deadline.max(self.deadline);
         match (&mut stage.query, &self.keys) {
             (Query::FindPayments(keys), Keys::Payments(ids))
+            | (Query::FindPaymentsWithHolds(keys), Keys::PaymentsWithHolds(ids))
             | (Query::ReadSettlements(keys, ..), Keys::Settlements(ids)) => {
                 keys.push(ids[origin.index as usize])
             }
@@ -399,6 +417,7 @@ impl Call {
             }
             Keys::Accounts(_) => Reply::Accounts(self.accounts),
             Keys::Payments(_) => Reply::Payments(self.payments),
+            Keys::PaymentsWithHolds(_) => Reply::PaymentsWithHolds(self.payments, self.remainders),
             Keys::Settlements(_) => Reply::Settlements(self.settlements),
         }
     }

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{NodeId, ShardId};
 
-use super::health::{HealthState, RoutingRank};
+use super::health::{ClusterProgress, HealthState, RoutingRank};
 use super::link::Link;
 
 pub struct Router {
@@ -76,6 +77,28 @@ impl Router {
         self.links.get(&node).is_some_and(|link| link.health.is_behind())
     }
 
+    pub fn is_stalled(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.health.is_stalled())
+    }
+
+    pub fn can_take_reads(&self, node: NodeId) -> bool {
+        self.get_health_state(node) == HealthState::Healthy && !self.is_stalled(node)
+    }
+
+    pub fn find_round_trip(&self, node: NodeId, progress: &ClusterProgress) -> Option<Duration> {
+        self.links.get(&node).map(|link| link.health.get_round_trip(progress))
+    }
+
+    /// Returns whether `node` is in the region of the preferred row.
+    pub fn is_near(&self, node: NodeId) -> bool {
+        self.config.find_node(node).is_some_and(|record| self.is_row_near(record.row.into()))
+    }
+
+    fn is_row_near(&self, row: usize) -> bool {
+        let regions = &self.config.row_regions.0;
+        regions.get(row) == regions.get(self.preferred_row)
+    }
+
     fn get_routing_rank(&self, node: NodeId) -> RoutingRank {
         let link = self.links.get(&node);
         link.map_or((HealthState::Unreachable, true, true), |link| link.health.get_routing_rank())
@@ -129,7 +152,7 @@ impl Router {
 
     /// Yields the preferred row's replica, then those of its region, then the others, in an order that
     /// varies by shard. Among many clients it varies by client instead, so that each sends frames to fewer nodes.
-    fn iter_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
+    pub fn iter_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
         let replicas = &self.config.get_placement(shard).replicas;
         let rotation =
             if self.has_many_callers() { self.fallback_offset } else { shard.to_index() };
@@ -137,8 +160,7 @@ impl Router {
             let offset = if rank == 0 { 0 } else { 1 + (rank + rotation) % (replicas.len() - 1) };
             (self.preferred_row + offset) % replicas.len()
         });
-        let regions = &self.config.row_regions.0;
-        let is_near = |row: &usize| regions.get(*row) == regions.get(self.preferred_row);
+        let is_near = |&row: &usize| self.is_row_near(row);
         let distant_rows = rows.clone().filter(move |row| !is_near(row));
         rows.filter(is_near).chain(distant_rows).map(|row| replicas[row])
     }

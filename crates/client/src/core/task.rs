@@ -210,6 +210,7 @@ impl Task {
         };
         let (ids, create_query): (_, fn(_) -> _) = match query {
             Query::FindPayments(ids) => (ids, Query::FindPayments),
+            Query::FindPaymentsWithHolds(ids) => (ids, Query::FindPaymentsWithHolds),
             Query::ReadSettlements(ids, SettlementRange::NONE, None) => {
                 (ids, |ids| Query::ReadSettlements(ids, SettlementRange::NONE, None))
             }
@@ -313,6 +314,9 @@ fn is_answer_complete(query: &Query, answer: &Answer) -> bool {
     match (query, answer) {
         (Query::ReadAccounts(ids), Answer::Accounts(accounts)) => ids.len() == accounts.len(),
         (Query::FindPayments(ids), Answer::Payments(payments)) => ids.len() == payments.len(),
+        (Query::FindPaymentsWithHolds(ids), Answer::PaymentsWithHolds { payments, remainders }) => {
+            ids.len() == payments.len() && ids.len() == remainders.len()
+        }
         (Query::ReadSettlements(ids, ..), Answer::Settlements(payments)) => {
             ids.len() == payments.len()
         }

@@ -101,6 +101,7 @@ impl FakeLedger {
                 };
                 Answer::Payments(ids.iter().map(|id| find(id).cloned()).collect())
             }
+            Query::FindPaymentsWithHolds(_) => unimplemented!("the fake ledger has no holds"),
             Query::PinBlock => Answer::Pinned,
             &Query::ScanAccounts { cursor } => {
                 let mut ids = list_accounts(shard);

@@ -240,6 +240,37 @@ fn reads_of_a_busy_writer_use_spare_slots_and_leave_its_batches_whole() {
 }
 
 #[test]
+fn reads_leave_a_paused_node_and_return_but_batches_stay() {
+    let mut harness = Harness::new(3);
+    harness.cluster.flush_slot_count = 48;
+    harness.run_load(1000, 20);
+    let (ids, mut pending_calls) = (Vec::from_iter((0..20).map(AccountId)), Vec::new());
+    let mut max_latency_millis = 0;
+    for millis in 0..400 {
+        match millis {
+            100 => _ = harness.link_faults.insert(FIRST_NODE, LinkFault::Paused),
+            220 => harness.link_faults.clear(),
+            _ => {}
+        }
+        let call = harness.core.read_accounts(harness.get_time(), &ids, Consistency::Session);
+        pending_calls.push((call, harness.now_millis));
+        harness.run_load(1, 20);
+        pending_calls.retain(|(call, start_millis)| {
+            max_latency_millis = max_latency_millis.max(harness.now_millis - start_millis);
+            !harness.replies.get(call).is_some_and(Result::is_ok)
+        });
+    }
+    assert!(max_latency_millis <= 70, "a read took {max_latency_millis} ms");
+    let sibling_frames = harness.sent_frames.iter().filter(|entry| entry.1 != FIRST_NODE);
+    for (millis, _, frame) in sibling_frames {
+        for (_, request) in frame.requests.iter().filter(|it| it.1 != Request::Ping) {
+            assert!(matches!(request, Request::Query { .. }), "{request:?} left its node");
+            assert!(*millis < harness.now_millis - 150, "a read avoids the node at {millis} ms");
+        }
+    }
+}
+
+#[test]
 fn concurrent_settlement_reads_share_queries_within_the_limit() {
     let mut harness = Harness::new(3);
     commit_payment(&mut harness);

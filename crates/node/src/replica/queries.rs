@@ -16,7 +16,7 @@ use mergeledger_protocol::client::{
 use mergeledger_storage::{LookupTarget, ShardStore, StorageError};
 use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, MonotonicTime, Scope};
 
-use self::lookups::answer_new_lookups;
+use self::lookups::{answer_new_lookups, create_lookup_answer};
 use self::partial_lookup::PartialLookup;
 pub(super) use self::redirects::SiblingProgress;
 use self::settlements::{list_targets, read_settlements};
@@ -66,23 +66,23 @@ impl PendingQuery {
     }
 
     pub fn is_history_query(&self) -> bool {
+        self.is_lookup()
+            || matches!(
+                self.query,
+                Query::ExportPayments { .. } | Query::GetBlockTime(_) | Query::HashHistory { .. }
+            )
+    }
+
+    fn is_lookup(&self) -> bool {
         matches!(
             self.query,
-            Query::FindPayments(_)
-                | Query::ReadSettlements(..)
-                | Query::ExportPayments { .. }
-                | Query::GetBlockTime(_)
-                | Query::HashHistory { .. }
+            Query::FindPayments(_) | Query::FindPaymentsWithHolds(_) | Query::ReadSettlements(..)
         )
     }
 
     /// Returns whether a caller waits for it, and any replica can answer it.
     pub(super) fn is_redirectable(&self) -> bool {
-        self.can_redirect
-            && matches!(
-                self.query,
-                Query::ReadAccounts(_) | Query::FindPayments(_) | Query::ReadSettlements(..)
-            )
+        self.can_redirect && (self.is_lookup() || matches!(self.query, Query::ReadAccounts(_)))
     }
 
     fn create_response(&self, block: BlockNumber, mut answer: Answer) -> Response {
@@ -104,9 +104,7 @@ impl PendingQuery {
             return Err(Rejection::Invalid(message));
         }
         // Exports pass through skipped blocks, and an empty read only waits for its block.
-        if matches!(&self.query, Query::ReadAccounts(ids) if !ids.is_empty())
-            || matches!(self.query, Query::FindPayments(_) | Query::ReadSettlements(..))
-        {
+        if matches!(&self.query, Query::ReadAccounts(ids) if !ids.is_empty()) || self.is_lookup() {
             let result = context.feed.config.check_min_block(self.get_required_block());
             result.map_err(Rejection::BlocksLost)?;
         }
@@ -118,7 +116,7 @@ impl PendingQuery {
         const BULK_QUERY_COST: usize = 1 << 12;
         match &self.query {
             Query::ReadAccounts(ids) => ids.len() + 1,
-            Query::FindPayments(ids) => ids.len() + 1,
+            Query::FindPayments(ids) | Query::FindPaymentsWithHolds(ids) => ids.len() + 1,
             Query::ReadSettlements(ids, range, _) => {
                 ids.len().max(1) * (1 + range.limit as usize) + 1
             }
@@ -301,7 +299,9 @@ impl QueryTask {
             }
         };
         let answer = match pending.query {
-            Query::FindPayments(ref ids) | Query::ReadSettlements(ref ids, ..) => {
+            Query::FindPayments(ref ids)
+            | Query::FindPaymentsWithHolds(ref ids)
+            | Query::ReadSettlements(ref ids, ..) => {
                 let (range, targets) = match pending.query {
                     Query::ReadSettlements(_, range, ref filter) => {
                         let list_scope = pending.scope.as_deref().or(filter.as_deref());
@@ -324,7 +324,8 @@ impl QueryTask {
                         &lookup,
                         self.legacy_end_block,
                     )?),
-                    None => Answer::Payments(
+                    None => create_lookup_answer(
+                        &pending.query,
                         ids.iter().map(|&id| lookup.iter_hits(0, id).next().cloned()).collect(),
                     ),
                 }
@@ -380,14 +381,20 @@ fn export_selection(
 }
 
 fn filter_answer(answer: &mut Answer, scope: &Scope) {
+    let filter_record =
+        |it: &mut Option<_>| *it = it.take().and_then(|record| scope.filter_record(record));
     match answer {
         Answer::Accounts(accounts) => {
             accounts.iter_mut().for_each(|it| _ = it.take_if(|it| !scope.can_read_account(it.id)))
         }
         Answer::AccountPage { accounts, .. } => accounts.retain(|it| scope.can_read_account(it.id)),
-        Answer::Payments(records) => records
-            .iter_mut()
-            .for_each(|it| *it = it.take().and_then(|record| scope.filter_record(record))),
+        Answer::Payments(records) => records.iter_mut().for_each(filter_record),
+        Answer::PaymentsWithHolds { payments, remainders } => {
+            for (record, remainder) in payments.iter_mut().zip(remainders) {
+                filter_record(record);
+                remainder.take_if(|_| record.is_none());
+            }
+        }
         Answer::Settlements(lists) => lists
             .iter_mut()
             .for_each(|it| *it = it.take().and_then(|list| scope.filter_settlements(list))),

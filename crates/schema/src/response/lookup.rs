@@ -1,8 +1,7 @@
 //! Lookups by ID, which add the fields that a stored operation lacks.
 
-use futures_util::future::try_join3;
+use futures_util::future::try_join;
 use mergeledger_client::{Client, ClientError, Consistency};
-use mergeledger_types::{Body, StoredOperation};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -24,26 +23,17 @@ impl PaymentLookupResponse {
         consistency: Consistency,
     ) -> Result<Self, ClientError> {
         let ledger_ids = Vec::from_iter(ids.iter().map(|id| id.resolve_parent_id(client)));
-        let payments = client.find_ledger_payments(&ledger_ids, consistency).await?;
+        let (payments, remainders) =
+            client.find_payments_with_holds(&ledger_ids, consistency).await?;
         let actors = client
             .find_actors(Vec::from_iter(payments.iter().flatten().map(|it| it.actor)))
             .await?;
         let found = Vec::from_iter(payments.iter().flatten());
-        let is_hold = |stored: &StoredOperation| {
-            matches!(stored.operation.body, Body::Hold(_)) && stored.outcome.get_refusal().is_none()
-        };
-        let hold_ids =
-            Vec::from_iter(found.iter().filter(|it| is_hold(it)).map(|it| it.operation.id));
-        // The session includes the block of every answer so far.
-        let (times, legacy_parents, holds) = try_join3(
-            client.get_outcome_times(&found),
-            client.find_legacy_parents(&found),
-            client.read_ledger_states(&hold_ids, Consistency::Session),
-        )
-        .await?;
-        let (mut details, mut holds) = (times.into_iter().zip(legacy_parents), holds.into_iter());
+        let (times, legacy_parents) =
+            try_join(client.get_outcome_times(&found), client.find_legacy_parents(&found)).await?;
+        let mut details = times.into_iter().zip(legacy_parents);
         let mut response = Self::default();
-        for (OperationId { text, .. }, stored) in ids.into_iter().zip(payments) {
+        for ((OperationId { text, .. }, stored), index) in ids.into_iter().zip(payments).zip(0..) {
             let Some(stored) = stored else {
                 response.missing.push(text);
                 continue;
@@ -55,10 +45,9 @@ impl PaymentLookupResponse {
             if let Some(parent) = legacy_parent {
                 payment.settled_payment_id = Some(parent.to_string());
             }
-            if is_hold(&stored) {
-                let state = holds.next().flatten().ok_or(ClientError::UnexpectedResponse)?;
-                payment.remainder = Some(Decimal(state.legs[0].remainder));
-                payment.state = state.hold.map(|hold| hold.status);
+            if let Some(remainder) = remainders.get(&index) {
+                payment.remainder = Some(Decimal(remainder.amount));
+                payment.state = Some(remainder.status);
             }
             response.payments.push(payment);
         }

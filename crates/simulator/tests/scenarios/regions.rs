@@ -179,7 +179,7 @@ fn known_bug_latency_holds_with_failed_nodes_in_two_rows() {
     });
 }
 
-fn create_five_row_simulation(row_size: usize, seed: u64) -> LoadSimulation {
+pub fn create_five_row_simulation(row_size: usize, seed: u64) -> LoadSimulation {
     let mut parameters = LoadParameters {
         contended_rate: RATE,
         ..create_parameters(row_size, 40.0, DEFAULT_INTERVAL)
