@@ -53,7 +53,8 @@ impl RoundTrips {
         self.peers.entry(peer).or_default().received = Some((timestamp, now));
     }
 
-    /// Ignores the echo of an earlier timestamp, which may be of an earlier process.
+    /// Ignores the echo of an earlier timestamp, which may be of an earlier process. Also ignores a sample
+    /// above `SAMPLE_INTERVAL`: it shows an outage of a rarely used link, and no later one may replace it.
     pub fn handle_echo(
         &mut self,
         now: MonotonicTime,
@@ -62,9 +63,10 @@ impl RoundTrips {
         hold_duration: Duration,
     ) {
         let (times, send_time) = (self.peers.entry(peer).or_default(), MonotonicTime(timestamp));
-        if times.send_time == Some(send_time) {
+        let sample = (now - send_time).saturating_sub(hold_duration);
+        if times.send_time == Some(send_time) && sample <= SAMPLE_INTERVAL {
             times.samples.truncate(SAMPLE_COUNT - 1);
-            times.samples.push_front((now - send_time).saturating_sub(hold_duration));
+            times.samples.push_front(sample);
         }
     }
 
@@ -89,5 +91,21 @@ impl RoundTrips {
 
     pub fn get_max_round_trip(&self) -> Duration {
         self.by_row.values().copied().max().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn echo_after_an_outage_is_no_sample() {
+        for (delay_millis, expected_count) in [(30, 1), (3_000, 0)] {
+            let (mut round_trips, peer) = (RoundTrips::default(), NodeId(2));
+            round_trips.append_messages(MonotonicTime::default(), peer, &mut Vec::new());
+            let now = MonotonicTime(Duration::from_millis(delay_millis));
+            round_trips.handle_echo(now, peer, Duration::ZERO, Duration::ZERO);
+            assert_eq!(round_trips.peers[&peer].samples.len(), expected_count);
+        }
     }
 }
