@@ -45,6 +45,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [one-controller](one-controller.md) | Can one window per node replace all of those? |
 | | [populated-heap](populated-heap.md) | How does a large block avoid page faults? |
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
+| | [round-chain](round-chain.md) | Which rounds of a block can overlap, or be skipped? |
 | | [pipelining](pipelining.md) | What can a replica do for the next block while it waits? |
 | | [id-check](id-check.md) | How do old IDs stay off the critical path? |
 | | [id-window](id-window.md) | What do the ID window and an append to history cost, at each lag and ID age? |

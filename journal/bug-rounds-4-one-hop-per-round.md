@@ -10,6 +10,8 @@ Between the nearest rows, p99 settles at 465 ms, but the backlog of the first se
 At `cdfd31d3`, with the new admission window and executor, no backlog grows between any rows: p99 is 420 to 460 ms. Which change did that was not separated.
 In five of six cases, the 5 s in which both nodes return still have 560 to 680 ms. Real nodes ran only the nearest rows, at `dad28459`, and exceeded the table's bounds.
 
+[A second substitute](rounds-between-rows.md#two-substitutes) needs two intact rows, or five rows, so it changed nothing here: p99 is 419 to 466 ms during the outage, and 481 to 708 ms at the return.
+
 **Cause.** The second execution alternates between the two incomplete rows. Eight hops of 15 or 17.5 ms and the computation between them take about a block interval, so any further work makes blocks late.
 
 **Fix.** None. [The journal of the decision](rounds-between-rows.md#not-built-executing-ahead-of-the-confirmation) has a design. Five rows keep three intact ones through any two failures.

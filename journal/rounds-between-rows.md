@@ -38,6 +38,26 @@ On six real one-core nodes, at 385,000/s and with the nearest rows, one run each
 | `14d9c165` | 54.4 | 27,210 | 74,449 | |
 | `dad28459` | 95.8 | 348 | 1,966 | 455 |
 
+## Two substitutes
+
+A substituted node's shards were spread over all intact rows. So its row waited for every stall in any of them. Duplicates are harmless,
+so two rows now send each of those shards, and the first copy counts. A row with relays keeps one substitute, because a relay would forward each late copy in frames of its own.
+
+The load model has five rows of four nodes in three regions, and `contended`. Cells are the median and p90 in ms from a cut to the end of its block, for the executing nodes of rows with a substituted node,
+over three or four seeds. In the second and third column, every node stalls for 5% of the time. In the last, six nodes also are slow, and stall more.
+
+| Senders of a shard | One node down, 900,000/s | Also stalls, 500,000/s | Also stalls, 900,000/s | Six slow nodes, 330,000/s | Exchanged bytes, first column |
+| --- | --- | --- | --- | --- | --- |
+| One row, in turn | 142, 158 | 166, 309 | 258, 413 | 336, 884 | 1.00 |
+| **Two rows, in turn** | 128, 140 | 102, 210 | 182, 354 | 204, 574 | 1.05 |
+| Every intact row | 128, 139 | 92, 169 | 165, 299 | 219, 584 | 1.16 |
+| The nearest row | 125, 137 | 100, 226 | | | 1.00 |
+| The two nearest rows | 124, 136 | 91, 180 | 166, 303 | 226, 590 | 1.05 |
+
+The intact rows took 114 ms in the first column, 116 ms with two senders, and 122 ms with all. The two nearest rows are best, but a sender knows only its own round trips, so the leader would have to collect
+all of them and send its choice. With six slow nodes, the p99 of payments was 809, 1,170, 907 and 1,645 ms before, and 596, 1,002, 919 and 1,145 ms after. At 500,000/s those nodes are overloaded, and no variant holds the rate.
+None of this ran on real machines.
+
 ## A returning row
 
 Both nodes of a row came back 20 s behind, and the leader returned one of them at its first report. A silent node needs no slot among the slow quarter of its row, but one that reports did.

@@ -50,7 +50,7 @@ of 0, and took another pass only to learn that the first had used its own.
 | Owners state whether a source has funds, and a pass without any omits its demand round ("Encode a checkpoint in pages, ...") | 8.27 |
 | **A grant states what all other shards got. A shard asks for a pass only if that leaves it funds, or if it left part of a shared grant.** | 7.27 |
 
-No outcome changes, so the reference model still takes every pass.
+No outcome changes, so the reference model still takes every pass. Owners now [predict a first pass](round-chain.md#changes), which saves its last round.
 
 ## What failed
 
