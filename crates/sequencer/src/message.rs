@@ -202,6 +202,7 @@ pub(crate) struct VoterStatus {
     pub promised_ballot: Ballot,
     /// The process will never act as this member or an earlier one.
     pub retired_member: Option<(Ballot, MemberId)>,
+    /// Also holds for a full disk, and for a process that is stopping: no further write is to be expected.
     pub is_disk_stalled: bool,
 }
 

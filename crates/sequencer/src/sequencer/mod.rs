@@ -59,6 +59,7 @@ pub struct Sequencer {
     /// The leader to which requests were last sent, and the proxy for it.
     request_route: (Option<Leadership>, Option<NodeId>),
     is_disk_full: bool,
+    is_stopping: bool,
     has_stopped: bool,
 }
 
@@ -93,6 +94,7 @@ impl Sequencer {
             founding_permit: None,
             request_route: (None, None),
             is_disk_full: false,
+            is_stopping: false,
             has_stopped: false,
         };
         #[cfg(feature = "planted-bugs")]
@@ -213,8 +215,9 @@ impl Sequencer {
     }
 
     /// Leaves the Raft group before a clean stop, and hands its attestation to one other voter.
+    /// The leader substitutes the node from its next cut on, so that a follower resumes in time.
     pub fn hand_over_vote(&mut self, now: MonotonicTime) {
-        self.context.now = now;
+        (self.context.now, self.is_stopping) = (now, true);
         if let Some(member) = self.voter.get_member_mut().filter(|member| member.is_leader()) {
             member.resign_leadership(&self.context);
             self.poll_consensus();
@@ -486,7 +489,7 @@ impl Sequencer {
         let state = self.follower.get_state();
         if let Some(state) = state {
             let mut status = self.voter.get_status(context);
-            status.is_disk_stalled |= self.is_disk_full;
+            status.is_disk_stalled |= self.is_disk_full || self.is_stopping;
             self.reporter.poll(context, state, &self.router, status);
         }
         let state = state.filter(|_| is_registered);

@@ -278,6 +278,22 @@ fn routes_apply_after_an_aborted_leadership_transfer() {
     }
 }
 
+/// production-2. A follower would otherwise resume only after the stopped node's timeout.
+#[test]
+fn stopping_node_is_substituted_within_two_cuts() {
+    for index in 0..3 {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        cluster.run_for(from_secs(5));
+        let node = cluster.list_voters()[index];
+        cluster.begin_shutdown(node);
+        cluster.run_for(from_millis(450));
+        for (other, process) in cluster.iter_processes() {
+            let routes = &process.last_update.as_ref().unwrap().routes;
+            assert_eq!(routes.substituted_nodes, [node], "the routes of node {other}");
+        }
+    }
+}
+
 #[test]
 fn clean_stop_stores_the_commit_of_the_last_cut() {
     for index in 0..3 {
