@@ -42,3 +42,36 @@ serves blocks with its spare CPU, so the delay of its answer is the signal that 
 
 Catch-up after a pause of 7 s takes about 3 s. A sibling on a slow VM can still be saturated for one of them.
 A restart first scans the log, for 1 to 4 s, and opens the checkpoints, for about 3 s.
+
+## Sources that yield to their own blocks
+
+On twenty VMs at 1.5M/s of `national`, two rows returned after 25 s. They copied for about 9 s, so three rows served seven times the log's rate, and payments took up to 4.8 s ([scale-1](bug-scale-1-region-loss-raises-latency.md)).
+The `Transfer` lane has the priority of execution, and the sockets a higher one. So a saturated source answered as fast as an idle one.
+
+`block_throttle.rs` limits what a node serves to substituted siblings, while its blocks take 50 ms longer than before the transfer, and over 150 ms.
+It then serves 1.5 times its log's rate, which answers the objection above: one source suffices for one sibling, and three for two. Its late answers move the requests to other rows.
+A sibling that the majority needs has no limit, and neither has any during a halt.
+
+| Signal, compared by reasoning | Result |
+| --- | --- |
+| A fixed block age, as for snapshots | Between distant regions it is always exceeded, so a lightly loaded cluster would copy slowly. |
+| The compute jobs' time | It misses a saturated link. |
+| **The block age, against its mean without transfers** | Chosen. It misses a disk that delays only certifications. |
+
+The highest latency in ms after the return. The load model had five rows of four nodes, `contended` at 930,000/s (60% of its capacity), an outage of 15 s, and two seeds.
+
+| Guaranteed multiple of the log's rate | Region 0, with the leader | Region 1 | Region 2, one row |
+| --- | --- | --- | --- |
+| No limit | 983; 1,154 | 764; 742 | 515; 530 |
+| **1.5** | 675; 732 | 701; 619 | 517; 579 |
+| 1, at which one source would never suffice | 682; 710 | 624; 605 | 518; 529 |
+| 1.5, even while blocks are fast | 598; 602 | 641; 602 | 520; 530 |
+
+Five local processes on three cores lost region 0 for 20 s, with its two rows on one core, and the callers' two rows on another. The runs alternated on a busy machine.
+
+| `contended` | No limit: highest latency; healthy after | With it |
+| --- | --- | --- |
+| 160,000/s | 938 ms; 3.3 s, and 950 ms; 4.5 s | 659 ms; 4.4 s, and 815 ms; 4.4 s |
+| 240,000/s, near the capacity | 848 ms; 7.1 s | 877 ms; 5.7 s |
+
+Neither shows the 4.8 s of the VMs. The local gain is within the noise of the last row. In that row's run without a limit, the *loss* took up to 3.8 s to drain.

@@ -9,6 +9,7 @@ use mergeledger_storage::Store;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, OperationTable, ShardId};
 
 use crate::actor_migration::ActorMigration;
+use crate::block_throttle::BlockThrottle;
 use crate::history_backlog::HistoryBacklog;
 use crate::log::LogWriter;
 use crate::outgoing::Outgoing;
@@ -31,6 +32,7 @@ pub(crate) struct Context {
     pub history_backlog: HistoryBacklog,
     pub execution_fault: Option<ExecutionFault>,
     pub outgoing: Outgoing,
+    pub block_throttle: BlockThrottle,
     pub snapshot_throttle: SnapshotThrottle,
     pub counters: NodeCounters,
     /// When each peer's last frame arrived.

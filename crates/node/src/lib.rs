@@ -8,6 +8,7 @@ mod actor_migration_driver;
 mod archive;
 mod authorization;
 mod backup;
+mod block_throttle;
 mod completed_block;
 mod context;
 mod control;

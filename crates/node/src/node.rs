@@ -18,6 +18,7 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId, Principal, 
 use crate::actor_migration_driver::advance_actor_migration;
 use crate::archive::{Archiver, request_checks};
 use crate::backup::{BackupSource, Restore, Restorer, confirm_checkpoints};
+use crate::block_throttle::{BlockThrottle, ThrottleInputs};
 use crate::context::{Context, ExecutionFault};
 use crate::data_directory::{DataDirectory, check_compatibility};
 use crate::divergence::DivergenceExit;
@@ -165,6 +166,7 @@ impl Node {
                 history_backlog: HistoryBacklog::default(),
 
                 outgoing: Outgoing::new(node),
+                block_throttle: BlockThrottle::default(),
                 snapshot_throttle: SnapshotThrottle::default(),
                 counters: NodeCounters::default(),
                 peer_frame_times: BTreeMap::new(),
@@ -653,6 +655,7 @@ impl Node {
             is_slow,
             context.log.get_written_bytes(),
         );
+        update_block_throttle(&self.replicas, context);
         self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
         if let Err(error) = advance_actor_migration(&self.replicas, &*self.disk, context) {
             context.stop_node(error);
@@ -744,4 +747,18 @@ impl Node {
             }
         }
     }
+}
+
+fn update_block_throttle(replicas: &ReplicaSet, context: &mut Context) {
+    let feed = &context.feed;
+    let finished_block = replicas.find_finished_block().filter(|_| !context.is_following());
+    let block_age = finished_block.map(|block| feed.get_block_age(block + 1, context.now));
+    context.block_throttle.handle_tick(ThrottleInputs {
+        now: context.now,
+        block_age: block_age.unwrap_or_default(),
+        control_period: feed.timing.control_period,
+        is_halted: context.has_elapsed(feed.watermark_time, feed.timing.feed_timeout),
+        log_bytes: context.log.get_written_bytes(),
+        min_interval_bytes: context.limits.history.snapshot_chunk_bytes as u64,
+    });
 }

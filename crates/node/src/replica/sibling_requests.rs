@@ -127,7 +127,13 @@ impl SiblingRequests {
     pub fn create_transfer_work(&mut self, context: &mut Context) -> Option<Work> {
         let links = &mut context.outgoing.links;
         let blocks = self.blocks.extract_if(.., |&sibling, sources| {
-            links.reserve_transfer(sibling, sources.iter().map(BlockSource::get_byte_count).sum())
+            let byte_count = sources.iter().map(BlockSource::get_byte_count).sum();
+            // A majority may need a sibling that is not substituted.
+            let is_permitted = (context.block_throttle.is_open()
+                || !context.feed.routes.is_substituted(sibling))
+                && links.reserve_transfer(sibling, byte_count);
+            context.block_throttle.record_answer(if is_permitted { byte_count } else { 0 });
+            is_permitted
         });
         let mut requests = Self { blocks: blocks.collect(), ..Self::default() };
         if context.snapshot_throttle.is_open() {
