@@ -4,13 +4,7 @@ import time
 
 import pytest
 
-from harness.checks import (
-    BugDetectedError,
-    HarnessError,
-    check_promise,
-    poll_until,
-    require_condition,
-)
+from harness.checks import check_promise, poll_until, require_condition
 from harness.load import (
     CORES,
     Bench,
@@ -42,17 +36,7 @@ def measure_memory_mib(cluster, cache_factor):
     )
 
 
-def check_commit_gap(gap, _commit_rate, summary):
-    check_promise(gap <= 2, summary)
-
-
-def run_overload(
-    cluster,
-    capacity,
-    cache_factor=1,
-    is_finished=lambda memory_mib: True,
-    check_commits=check_commit_gap,
-):
+def run_overload(cluster, capacity, cache_factor=1, is_finished=lambda memory_mib: True):
     """Checks the commit gap and the recovery, and returns the memory after every 10 s.
 
     The load lasts for `LOAD_SECONDS`, and until `is_finished` for at most as long again.
@@ -74,8 +58,7 @@ def run_overload(
         f"healthy {is_healthy} after {time.monotonic() - end_time:.0f} s"
     )
     print(summary)
-    check_commits(gap, commit_rate, summary)
-    check_promise(is_healthy, summary)
+    check_promise(gap <= 2 and is_healthy, summary)
     require_condition(commit_rate < 0.9 * rate, "the load did not saturate the cluster")
     return memory_mib
 
@@ -108,14 +91,14 @@ def start_calibration_load(cluster):
     return bench
 
 
-def check_link_saturation(node_cores, **options):
+def check_link_saturation(node_cores):
     configure_loopback()
     cluster = start_load_cluster(node_cores)
     shaper, bench = Shaper(cluster), start_calibration_load(cluster)
     bandwidth = shaper.measure_bandwidth(4)
     bench.stop_load()
     shaper.set_bandwidth(bandwidth)
-    check_saturation(cluster, LIMITED_RATE, **options)
+    check_saturation(cluster, LIMITED_RATE)
 
 
 def check_disk_saturation(node_cores):
@@ -150,22 +133,9 @@ def test_saturated_links_of_3_nodes():
     check_link_saturation(THREE_NODES)
 
 
-@pytest.mark.known_bug("window-2")
 @pytest.mark.resources(seconds=80, core_count=4, memory_gib=5)
 def test_saturated_links_of_12_nodes():
-    """Only the last check may fail. The gap exceeds its bound in some runs, and the rate in all."""
-    results = []
-
-    def record_commits(gap, commit_rate, summary):
-        check_promise(gap <= 4, summary)
-        results.append((gap, commit_rate, summary))
-
-    try:
-        check_link_saturation(TWELVE_NODES, check_commits=record_commits)
-    except BugDetectedError as error:
-        raise HarnessError(f"worse than window-2: {error}") from error
-    ((gap, commit_rate, summary),) = results
-    check_promise(gap <= 2 and commit_rate >= 0.9 * LIMITED_RATE, summary)
+    check_link_saturation(TWELVE_NODES)
 
 
 @pytest.mark.resources(seconds=80, core_count=4, memory_gib=5)

@@ -1,10 +1,14 @@
 //! What the driver has not yet written to each peer. Senders of large messages consult it, so that
 //! queues stay short and no timeout repeats a message that is still queued.
 
+pub(crate) mod append_window;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mergeledger_types::{MonotonicTime, NodeId};
+
+use self::append_window::AppendWindow;
 
 /// A window halves whenever a frame has been queued for this long.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -26,6 +30,7 @@ pub struct LinkBacklog {
 
 #[derive(Default)]
 pub(crate) struct Links {
+    pub append_window: AppendWindow,
     links: BTreeMap<NodeId, Link>,
     update_time: MonotonicTime,
 }
@@ -41,6 +46,8 @@ struct Link {
     /// New entries and transfers wait while this much is queued.
     window_bytes: usize,
     decrease_time: MonotonicTime,
+    /// When a frame had last been queued for `DISPATCH_DELAY`.
+    backlog_time: Option<MonotonicTime>,
     /// When the last blocks or snapshot chunk were sent.
     transfer_time: Option<MonotonicTime>,
 }
@@ -53,6 +60,7 @@ impl Default for Link {
             reserved_bytes: 0,
             window_bytes: INITIAL_WINDOW_BYTES,
             decrease_time: MonotonicTime::default(),
+            backlog_time: None,
             transfer_time: None,
         }
     }
@@ -81,6 +89,9 @@ impl Links {
                 _ => {}
             }
             link.delay = backlog.map(|backlog| backlog.delay);
+            if link.delay >= Some(DISPATCH_DELAY) {
+                link.backlog_time = Some(now);
+            }
             link.queued_bytes = backlog.map_or(0, |backlog| backlog.byte_count);
             link.reserved_bytes = 0;
         }
@@ -108,11 +119,27 @@ impl Links {
     /// Returns whether a link to a working peer has recently limited this node.
     pub fn is_saturated(&self) -> bool {
         const SATURATION_DURATION: Duration = Duration::from_secs(2);
-        self.links.iter().any(|(&peer, link)| {
-            link.window_bytes < INITIAL_WINDOW_BYTES
-                && self.update_time - link.decrease_time < SATURATION_DURATION
-                && !self.is_congested(peer)
-        })
+        self.append_window.is_active(self.update_time)
+            || self.links.iter().any(|(&peer, link)| {
+                link.window_bytes < INITIAL_WINDOW_BYTES
+                    && self.update_time - link.decrease_time < SATURATION_DURATION
+                    && !self.is_congested(peer)
+            })
+    }
+
+    /// Returns what to add to a timeout whose copies would share a saturated link.
+    pub fn get_timeout_extension(&self) -> Duration {
+        if self.append_window.is_active(self.update_time) {
+            MAX_QUEUE_DELAY
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Returns whether the network has recently made frames to `peer` wait in the driver.
+    pub fn has_recent_backlog(&self, peer: NodeId) -> bool {
+        let time = self.get_link(peer).backlog_time;
+        time.is_some_and(|time| self.update_time - time < MAX_QUEUE_DELAY)
     }
 
     /// Returns the unused part of the window.

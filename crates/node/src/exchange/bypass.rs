@@ -213,7 +213,9 @@ impl Bypass {
             context.feed.routes.find_intact_rows(&context.feed.config).contains(row)
         });
         let has_remote_source = !is_row_intact || !self.redirects.is_empty();
-        timeout + context.outgoing.round_trips.get_max_round_trip() * u32::from(has_remote_source)
+        timeout
+            + context.outgoing.round_trips.get_max_round_trip() * u32::from(has_remote_source)
+            + context.outgoing.links.get_timeout_extension()
     }
 }
 

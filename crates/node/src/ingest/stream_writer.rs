@@ -9,7 +9,9 @@ use mergeledger_protocol::peer::{EntryId, ReplicaMessage, StreamEntry};
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
 use crate::context::Context;
+use crate::links::append_window::AppendRecord;
 use crate::log::ShardLog;
+use crate::outgoing::Outgoing;
 
 pub(crate) struct StreamWriter {
     stream: StreamId,
@@ -35,6 +37,7 @@ struct UncertifiedEntry {
     omitted_siblings: Vec<NodeId>,
     /// The last cut when the entry was appended.
     append_block: BlockNumber,
+    append_record: AppendRecord,
     /// The start of the retransmit timeout.
     send_time: MonotonicTime,
     /// When the newest copy was sent.
@@ -105,12 +108,15 @@ impl StreamWriter {
         let hash = log.append_entry(entry.clone(), &mut context.log);
         self.last_hash = hash;
         context.log.request_write();
+        let append_record =
+            context.outgoing.links.append_window.record_append(context.now, entry.batches.len());
         let mut uncertified = UncertifiedEntry {
             entry,
             hash,
             acknowledgers: Vec::new(),
             omitted_siblings: Vec::new(),
             append_block: context.feed.last_block,
+            append_record,
             send_time: context.now,
             send_count: 1,
             queue_time: context.now,
@@ -145,6 +151,15 @@ impl StreamWriter {
         {
             let (position, byte_count) = (first.entry.id.position, first.entry.batches.len());
             self.certified_position = position;
+            let Outgoing { links, round_trips, .. } = &mut context.outgoing;
+            let has_free_link = |node| node == context.node || !links.has_recent_backlog(node);
+            let has_backlog = !context.feed.config.has_quorum(self.stream.shard, has_free_link);
+            links.append_window.record_certification(
+                context.now,
+                first.append_record,
+                round_trips.get_max_round_trip(),
+                has_backlog,
+            );
             self.uncut.push_back(UncutEntry { position, hash: first.hash, byte_count });
             // The link delivers, so the next entry is only queued. A copy would lengthen that queue.
             // But repeated resends show a loss, which may include the next entry.
@@ -166,7 +181,8 @@ impl StreamWriter {
                 entry.send_time = context.now;
             }
             let timeout = context.limits.retransmit_timeout * entry.send_count.min(8)
-                + context.outgoing.round_trips.get_max_round_trip();
+                + context.outgoing.round_trips.get_max_round_trip()
+                + context.outgoing.links.get_timeout_extension();
             if !has_majority(entry) && context.has_elapsed(entry.send_time, timeout) {
                 (entry.send_time, entry.send_count) = (context.now, entry.send_count + 1);
                 entry.send_to_siblings(|_| true, context);
@@ -179,7 +195,7 @@ impl StreamWriter {
         }
     }
 
-    /// Returns how many bytes of new entries the links to a majority allow.
+    /// Returns how many bytes of new entries the append window and the links to a majority allow.
     pub fn get_free_bytes(&self, context: &Context) -> usize {
         let config = &context.feed.config;
         let get_free_bytes = |replica: NodeId| match replica == context.node {
@@ -188,7 +204,9 @@ impl StreamWriter {
         };
         let replicas = &config.get_placement(self.stream.shard).replicas;
         let mut byte_counts = Vec::from_iter(replicas.iter().copied().map(get_free_bytes));
-        *byte_counts.select_nth_unstable(replicas.len() - config.get_quorum_size()).1
+        let index = replicas.len() - config.get_quorum_size();
+        let window_bytes = context.outgoing.links.append_window.get_free_bytes(context.now);
+        window_bytes.min(*byte_counts.select_nth_unstable(index).1)
     }
 }
 

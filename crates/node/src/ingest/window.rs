@@ -17,6 +17,8 @@ const BASE_DELAY_FACTOR: f64 = 1.5;
 const RATE_PERIOD_COUNT: f64 = 2.5;
 /// The weight of a new measurement of the rate while a queue stands.
 const RATE_WEIGHT: f64 = 0.25;
+/// A peak rate is forgotten after one to two times this many periods with a short delay.
+const PEAK_PERIOD_COUNT: u32 = 8;
 /// The time between two probes of a late window, in periods. Any other takes part in every fourth.
 const PROBE_PERIOD_COUNT: u64 = 16;
 
@@ -65,8 +67,9 @@ pub(super) struct Window {
     period: Duration,
     initial_rate: f64,
     rate: f64,
-    /// The highest measured rate since a probe has last met the target.
-    peak_rate: f64,
+    /// The highest measured rate of each `PEAK_PERIOD_COUNT`. The current one is first.
+    peak_rates: [f64; 2],
+    timely_period_count: u32,
     /// The cost that finished in the last period in which any did.
     recent_rate: f64,
     /// Every delay in the interval of the last measured rate was above the target.
@@ -109,7 +112,7 @@ struct Cohort {
     median_cost: u64,
 }
 
-/// The end of a cohort's delay.
+/// A time at which cost has finished.
 struct Sample {
     time: MonotonicTime,
     finished_cost: u64,
@@ -135,7 +138,8 @@ impl Window {
             period,
             initial_rate,
             rate: initial_rate,
-            peak_rate: 0.0,
+            peak_rates: [0.0; 2],
+            timely_period_count: 0,
             recent_rate: 0.0,
             is_overloaded: false,
             has_backlog: false,
@@ -195,12 +199,12 @@ impl Window {
             queued_cost as f64 * self.count_periods(self.progress_time, now).min(1.0);
         self.progress_time = now;
         let finished_cost = self.totals.admitted_cost.saturating_sub(unfinished_cost);
+        let has_progress = finished_cost > self.totals.finished_cost;
         self.totals.finished_cost = finished_cost;
-        let cohort_count = self.cohorts.len();
         while let Some(cohort) = self.cohorts.pop_front_if(|it| it.median_cost <= finished_cost) {
             self.record_delay(self.count_periods(cohort.end_time, now), &cohort);
         }
-        if self.cohorts.len() < cohort_count {
+        if has_progress {
             self.measure_rate(now);
         }
         // The time without unfinished cost says nothing about the capacity.
@@ -217,7 +221,6 @@ impl Window {
         if !self.has_queue() {
             let duration = cohort.duration.max(delay + cohort.duration / 2.0);
             self.rate = self.rate.max(cohort.cost as f64 / duration);
-            self.peak_rate = self.peak_rate.max(cohort.cost as f64 / duration);
         }
         if self.probe == (Probe::Measuring { cohort_end_time: cohort.end_time }) {
             self.end_probe();
@@ -227,15 +230,14 @@ impl Window {
     fn end_probe(&mut self) {
         // No window could have reached the target, so it is not a queue that has lowered the rate.
         if self.probe_delay > self.target_delay {
-            self.rate = self.rate.max(self.peak_rate);
-        } else {
-            self.peak_rate = self.rate;
+            self.rate = self.peak_rates.into_iter().fold(self.rate, f64::max);
         }
         // Other nodes may not have drained their queues yet, so one probe has a bounded effect.
         self.base_delay = self.probe_delay.min(2.0 * self.target_delay);
         self.probe = Probe::Idle;
         // Their rates show the drain, and not the capacity.
         self.samples.clear();
+        self.is_overloaded = false;
     }
 
     fn has_queue(&self) -> bool {
@@ -245,7 +247,9 @@ impl Window {
     /// Without a queue, or without a backlog, the finish rate is only a lower bound of the capacity.
     fn measure_rate(&mut self, now: MonotonicTime) {
         let finished_cost = self.totals.finished_cost;
-        self.samples.push_back(Sample { time: now, finished_cost, is_late: self.is_late() });
+        let previous_time = self.samples.back().map_or(now, |sample| sample.time);
+        let is_late = self.is_late() || self.is_overdue(now);
+        self.samples.push_back(Sample { time: now, finished_cost, is_late });
         let min_interval = RATE_PERIOD_COUNT.max(self.base_delay);
         let is_old = |sample: &Sample| self.count_periods(sample.time, now) >= min_interval;
         let Some(first_index) = self.samples.iter().rposition(is_old) else { return };
@@ -254,8 +258,9 @@ impl Window {
         let rate = finished_cost.saturating_sub(first.finished_cost) as f64
             / self.count_periods(first.time, now);
         self.is_overloaded = self.samples.iter().all(|sample| sample.is_late);
-        self.peak_rate = self.peak_rate.max(rate);
-        let average_rate = self.rate + RATE_WEIGHT * (rate - self.rate);
+        self.peak_rates[0] = self.peak_rates[0].max(rate);
+        let weight = RATE_WEIGHT * self.count_periods(previous_time, now).min(1.0);
+        let average_rate = self.rate + weight * (rate - self.rate);
         self.rate = if self.is_overloaded {
             rate.min(average_rate)
         } else if self.has_backlog && self.has_queue() && self.probe == Probe::Idle {
@@ -273,6 +278,9 @@ impl Window {
         self.update_probe(now, inputs);
         // Until it is known whether a late cohort shows a stall or an overload, the queue must not grow.
         let is_late = self.is_late() || has_progress && self.is_overdue(now);
+        if self.last_delay <= inputs.min_target_delay && !self.is_overdue(now) {
+            self.age_peak_rates();
+        }
         let is_undecided = is_late && !self.is_overloaded;
         let rate = if is_undecided { self.rate.min(self.recent_rate) } else { self.rate };
         let rate = rate.min(inputs.max_rate).max(inputs.min_rate);
@@ -292,6 +300,13 @@ impl Window {
             "started a period"
         );
         state
+    }
+
+    fn age_peak_rates(&mut self) {
+        self.timely_period_count = (self.timely_period_count + 1) % PEAK_PERIOD_COUNT;
+        if self.timely_period_count == 0 {
+            self.peak_rates = [0.0, self.peak_rates[0]];
+        }
     }
 
     /// Returns whether any cost has finished in the period.

@@ -33,11 +33,6 @@ fn check_base_rate(simulation: &mut LoadSimulation) {
 }
 
 fn check_burst(mut simulation: LoadSimulation) {
-    run_burst(&mut simulation);
-    check_base_rate(&mut simulation);
-}
-
-fn run_burst(simulation: &mut LoadSimulation) {
     simulation.set_rate(5.0 * BASE_RATE);
     let report = simulation.run_step(Duration::from_secs(10)).callers[0];
     assert!(report.committed_rate >= 1.5 * BASE_RATE, "during the burst: {report}");
@@ -46,6 +41,7 @@ fn run_burst(simulation: &mut LoadSimulation) {
     let report = simulation.run_step(Duration::from_secs(15)).callers[0];
     assert!(report.committed_rate >= 0.97 * BASE_RATE, "after the burst: {report}");
     assert!(report.max_commit_gap <= Duration::from_secs(2), "after the burst: {report}");
+    check_base_rate(&mut simulation);
 }
 
 #[test]
@@ -53,20 +49,15 @@ fn congestion_of_entries_ends_after_a_burst() {
     check_burst(create_simulation(1, 4_000_000, 0));
 }
 
-/// Bounds ties-1, whose expected failure has the deadline of 16 s.
 #[test]
-fn congestion_of_rounds_ends_within_a_minute_after_a_burst() {
-    let mut simulation = create_simulation(2, 2_000_000, 0);
-    run_burst(&mut simulation);
-    simulation.run_step(Duration::from_secs(42));
-    check_base_rate(&mut simulation);
+fn congestion_of_rounds_ends_after_a_burst() {
+    check_burst(create_simulation(2, 2_000_000, 0));
 }
 
 /// ties-1
 #[test]
-#[should_panic(expected = "at the base rate")]
-fn known_bug_congestion_of_rounds_ends_after_a_burst_in_every_seed() {
-    for seed in 0..=8 {
+fn congestion_of_rounds_ends_after_a_burst_in_every_seed() {
+    for seed in 1..=8 {
         check_burst(create_simulation(2, 2_000_000, seed));
     }
 }
@@ -98,4 +89,17 @@ fn queue_in_the_network_does_not_stop_the_sequencer() {
         let report = simulation.run_step(Duration::from_secs(20)).callers[0];
         assert!(report.max_commit_gap <= Duration::from_secs(2), "rows of {row_size}: {report}");
     }
+}
+
+/// window-2. The links carry about 290,000/s. With the queue in the network, late rounds cause copies,
+/// and under 150,000/s commit.
+#[test]
+fn saturated_links_with_a_queue_in_the_network_keep_their_capacity() {
+    let mut simulation = create_simulation(2, u32::MAX.into(), 0);
+    simulation.cluster.apply_action(Action::SetEgressBandwidth(3_000_000 / PAYMENT_SCALE));
+    simulation.set_rate(2.5 * BASE_RATE);
+    simulation.run_step(Duration::from_secs(5));
+    let report = simulation.run_step(Duration::from_secs(15)).callers[0];
+    assert!(report.committed_rate >= BASE_RATE, "{report}");
+    assert!(report.max_commit_gap <= Duration::from_secs(1), "{report}");
 }
