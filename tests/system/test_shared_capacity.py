@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.checks import check_promise, require_condition
+from harness.checks import check_promise, poll_until, require_condition, wait_until
+from harness.isolation import read_kibibytes
 from harness.load import CORES
 from harness.network import bind_file
 from harness.operations import build_hold, build_transfer
@@ -24,8 +25,9 @@ LOAD_SECONDS = 8
 
 def start_one_core_gateway(cluster):
     cluster.client_prefix = format_cpu_prefix(CORES[:1])
-    cluster.start_gateway()
+    gateway = cluster.start_gateway()
     cluster.client_prefix = []
+    return gateway
 
 
 def start_h2load(cluster, token, path, *options):
@@ -114,3 +116,52 @@ def test_requests_that_wait_for_the_tokens_count_against_the_limit():
     start_h2load(cluster, cluster.token, "/v1/accounts/7", "-D", 10, "-c", 12, "-m", 10_000).wait()
     (rejection_count,) = re.findall(r"(\d+) 4xx", read_log("h2load"))
     check_promise(int(rejection_count) > 0, "none of 120,000 requests got 429 during a halt")
+
+
+@pytest.mark.exclusive
+@pytest.mark.resources(seconds=40, memory_gib=4)
+def test_saturated_gateway_commits_in_bounded_memory_after_a_halt():
+    """capacity-1 and capacity-4. Up to 1,000,000 payments wait in the sockets of one thread."""
+    cluster = start_small_ledger({7: 10**9, 8: 0})
+    token = cluster.create_token("shop", "pay")
+    gateway = start_one_core_gateway(cluster)
+    payment = {"id": "order", "from": 7, "to": 8, "amount": 1, "asset": 1}
+    Path("payment.json").write_text(json.dumps(payment))
+    options = ["-D", 25, "-c", 200, "-m", 5000, "-d", "payment.json"]
+    load = start_h2load(cluster, token, "/v1/payments", *options)
+    time.sleep(2)
+    cluster.signal_nodes(signal.SIGSTOP, 1)
+    time.sleep(2)
+    cluster.signal_nodes(signal.SIGCONT, 1)
+    for _ in range(2):
+        (result,) = cluster.submit_operations([build_transfer(7, 8)], node="gateway")
+        check_promise(result["status"] == "committed", f"another token's payment got {result}")
+    peak_mib = read_kibibytes(f"/proc/{gateway.pid}/status", "VmHWM") >> 10
+    check_promise(peak_mib < 1000, f"the gateway took {peak_mib} MiB")
+    check_promise(load.poll() is None, "another token's two payments outlasted the load")
+
+
+@pytest.mark.exclusive
+def test_backlog_of_a_slow_cluster_is_rejected_far_below_the_memory_limit():
+    """capacity-1. The 300,000 pending payments take a third of the gateway's memory for batches."""
+    cluster = start_small_ledger({7: 0})
+    cluster.start_gateway()
+    arguments = ["--accounts", 1000, "--rate", "300k", "--duration", "60s", "--clients", 1000]
+    arguments += ["--http-url", cluster.get_url("gateway"), "--token", cluster.token]
+    cluster.start_command("bench", "--threads", 1, *arguments)
+
+    def count_responses(status):
+        text = cluster.send_request("/metrics", node="gateway")[1]
+        return sum(map(int, re.findall(rf'requests_total{{status="{status}"}} (\d+)', text)))
+
+    def throttle_node():
+        # Each pause is shorter than the lease on the tokens.
+        cluster.signal_nodes(signal.SIGSTOP, 1)
+        time.sleep(0.1)
+        rejection_count = count_responses(429)
+        cluster.signal_nodes(signal.SIGCONT, 1)
+        time.sleep(0.004)
+        return rejection_count
+
+    wait_until(lambda: count_responses(200) > 10, 60, "the load")
+    check_promise(poll_until(throttle_node, 15, interval=0), "no request got 429 within 15 s")

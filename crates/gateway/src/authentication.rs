@@ -10,12 +10,13 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use mergeledger_types::{Action, Actions, AuthenticationHook, Denial, Scope};
+use tokio::time::sleep;
 
 use crate::body::discard_body;
 use crate::body_budget::{BodyBudgets, MemoryPermit};
 use crate::limits::MAX_BATCH_BODY_BYTES;
 use crate::metrics::ThreadMetrics;
-use crate::overload::RequestClass;
+use crate::overload::{RequestClass, find_rejection_delay};
 use crate::problem::Problem;
 use crate::request::{ApiRequest, count_uri_bytes};
 use crate::routes::{Route, RouteKind};
@@ -37,13 +38,18 @@ pub(crate) fn admit_request(
     let caller =
         caller.and_then(|caller| check_method(caller.get_scope(), is_read).map(|()| caller));
     metrics.record_authentication(caller.as_ref().map_or_else(Problem::get_code, |_| "accepted"));
+    let mut rejection_wait = None;
     let admission = caller.and_then(|caller| {
         hook.record_authentication();
         route.check_query(request.uri())?;
         let class = if is_read { RequestClass::Read } else { RequestClass::Write };
         let uri_bytes = count_uri_bytes(request.uri());
         let byte_count = uri_bytes + count_body_bytes(&request, MAX_BATCH_BODY_BYTES);
-        let load_permit = caller.load.admit_request(class, byte_count as u64)?;
+        let load_permit =
+            caller.load.admit_request(class, byte_count as u64).inspect_err(|_| {
+                rejection_wait = find_rejection_delay(request.version(), byte_count as u64)
+.and_then(|delay| Some(Box::new((delay, caller.budget.admit_wait(0).ok()?))));
+            })?;
         let read_permit = is_read.then(|| caller.budget.admit_read(uri_bytes)).transpose()?;
         Ok((load_permit, read_permit, caller))
     });
@@ -59,6 +65,9 @@ pub(crate) fn admit_request(
         }
     };
     async move {
+        if let Some(wait) = rejection_wait {
+            Box::pin(sleep(wait.0)).await;
+        }
         let (_hook, (handler, caller, load_permit, _read_permit)) = (hook, handler?);
         if !is_read {
             // The client sends operations only under the lease, and drops those of a revoked token.
@@ -103,7 +112,7 @@ pub(crate) fn reserve_token_wait(
     let byte_count = header_bytes
         + count_uri_bytes(request.uri())
         + count_body_bytes(request, MAX_UNREAD_BODY_BYTES);
-    token_budget.unwrap_or_else(|| budgets.get_anonymous_budget()).admit_token_wait(byte_count)
+    token_budget.unwrap_or_else(|| budgets.get_anonymous_budget()).admit_wait(byte_count)
 }
 
 /// A body without a declared length counts as far as it has arrived.

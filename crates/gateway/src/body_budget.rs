@@ -31,8 +31,8 @@ pub(crate) enum PoolKind {
     Lookup,
     Single,
     Admin,
-    /// Of the requests that wait for a fetch of the tokens.
-    TokenWait,
+    /// Of the requests that wait for a fetch of the tokens, or for their rejection.
+    Waiting,
 }
 
 impl PoolKind {
@@ -40,7 +40,7 @@ impl PoolKind {
         match self {
             Self::Batch => MAX_BATCH_BODY_BYTES,
             Self::Lookup => MAX_LOOKUP_BODY_BYTES,
-            Self::Single | Self::Admin | Self::TokenWait => MAX_SINGLE_BODY_BYTES,
+            Self::Single | Self::Admin | Self::Waiting => MAX_SINGLE_BODY_BYTES,
         }
     }
 
@@ -48,7 +48,7 @@ impl PoolKind {
         match self {
             Self::Batch => MAX_PENDING_BATCH_BYTES,
             Self::Lookup => MAX_PENDING_LOOKUP_BYTES,
-            Self::Single | Self::Admin | Self::TokenWait => MAX_PENDING_SINGLE_BYTES,
+            Self::Single | Self::Admin | Self::Waiting => MAX_PENDING_SINGLE_BYTES,
         }
     }
 }
@@ -96,8 +96,8 @@ impl TokenBudget {
     }
 
     /// `byte_count` is the size of the request's head and of its unread body.
-    pub fn admit_token_wait(self: &Arc<Self>, byte_count: usize) -> Result<MemoryPermit, Problem> {
-        let mut permit = self.create_permit(PoolKind::TokenWait);
+    pub fn admit_wait(self: &Arc<Self>, byte_count: usize) -> Result<MemoryPermit, Problem> {
+        let mut permit = self.create_permit(PoolKind::Waiting);
         permit.reserve_bytes(READ_REQUEST_BYTES + byte_count).map(|()| permit)
     }
 
@@ -169,10 +169,10 @@ mod tests {
     #[test]
     fn unknown_tokens_leave_memory_for_the_waits_of_a_known_one() {
         let budgets = BodyBudgets::default();
-        let admit_request = || budgets.get_anonymous_budget().admit_token_wait(0).ok();
+        let admit_request = || budgets.get_anonymous_budget().admit_wait(0).ok();
         let permits = Vec::from_iter(std::iter::from_fn(admit_request));
         assert_eq!(permits.len(), 14_336);
-        assert!(budgets.create_token_budget([1; 32]).admit_token_wait(1 << 20).is_ok());
+        assert!(budgets.create_token_budget([1; 32]).admit_wait(1 << 20).is_ok());
     }
 
     #[test]

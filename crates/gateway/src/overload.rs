@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version};
 use mergeledger_client::Client;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
@@ -27,8 +27,8 @@ const MAX_SEND_DELAY: Duration = Duration::from_millis(300);
 const MIN_LIMIT: u64 = 1024;
 /// So many bytes of a request take about as long as the request itself, by [`RequestClass`].
 const COST_UNIT_BYTES: [u64; 2] = [128, 512];
-/// So many rejections take about as long as one request.
-const REJECTIONS_PER_COST_UNIT: u64 = 3;
+/// A rejection takes about a third of a unit of cost, and a twelfth for each further unit that it discards.
+const REJECTION_COST_DIVISORS: (u64, u64) = (3, 12);
 
 const DECREASE_PERCENT: u64 = 10;
 /// The n-th consecutive period without a queue raises the limit by n times this.
@@ -86,6 +86,7 @@ struct PeriodCounts {
     peak_cost: u64,
     admitted_cost: u64,
     rejection_count: u64,
+    rejected_cost: u64,
 }
 
 /// What one period has shown. The arrays are by [`RequestClass`].
@@ -139,6 +140,14 @@ async fn measure_min_task_delay() -> Duration {
         min_delay = min_delay.min(probe_time.elapsed().saturating_sub(PROBE_INTERVAL));
     }
     min_delay
+}
+
+/// A caller that retries on each free connection or stream would fill the thread with rejections, so they
+/// wait, as far as memory permits. For a small request over HTTP/2, the wait costs more than it saves.
+pub(crate) fn find_rejection_delay(version: Version, byte_count: u64) -> Option<Duration> {
+    const REJECTION_DELAY: Duration = Duration::from_millis(600);
+    const MAX_SMALL_REQUEST_BYTES: u64 = 1024;
+    (version != Version::HTTP_2 || byte_count > MAX_SMALL_REQUEST_BYTES).then_some(REJECTION_DELAY)
 }
 
 impl TokenLoad {
@@ -198,8 +207,12 @@ impl ClassLimit {
         let is_admitted = self.max_cost.is_none_or(|max_cost| token_cost < max_cost);
         let period = &mut self.period;
         period.peak_cost = period.peak_cost.max(token_cost);
-        period.admitted_cost += if is_admitted { cost } else { 0 };
-        period.rejection_count += u64::from(!is_admitted);
+        if is_admitted {
+            period.admitted_cost += cost;
+        } else {
+            period.rejection_count += 1;
+            period.rejected_cost += cost;
+        }
         is_admitted
     }
 
@@ -223,7 +236,9 @@ impl ClassLimit {
 impl PeriodCounts {
     /// Returns the cost of the admitted requests, and that of the rejected ones.
     fn estimate_work(&self) -> (u64, u64) {
-        (self.admitted_cost, self.rejection_count / REJECTIONS_PER_COST_UNIT)
+        let (request_divisor, body_divisor) = REJECTION_COST_DIVISORS;
+        let body_cost = self.rejected_cost - self.rejection_count;
+        (self.admitted_cost, self.rejection_count / request_divisor + body_cost / body_divisor)
     }
 }
 
