@@ -14,7 +14,7 @@ from harness.checks import check_promise, poll_until, require_condition, wait_un
 from harness.isolation import read_kibibytes
 from harness.load import CORES
 from harness.network import bind_file
-from harness.operations import build_hold, build_transfer
+from harness.operations import build_hold, build_transfer, create_uuid7
 from harness.programs import format_cpu_prefix, read_log, start_program
 from harness.small_ledger import start_small_ledger
 
@@ -69,7 +69,6 @@ def test_one_tenant_cannot_take_every_hold_of_a_shard():
     check_promise(result["status"] == "committed", f"the other tenant's hold got {result}")
 
 
-@pytest.mark.known_bug("frames-4")
 @pytest.mark.exclusive
 def test_small_feed_pages_do_not_delay_another_token():
     cluster = start_small_ledger({7: 10**9, 8: 0}, block_interval="1s")
@@ -83,7 +82,6 @@ def test_small_feed_pages_do_not_delay_another_token():
     check_read_latency(cluster, load, max_seconds=0.1)
 
 
-@pytest.mark.known_bug("scopes-9")
 @pytest.mark.exclusive
 def test_feed_scans_of_a_token_with_read_ranges_do_not_delay_another_token():
     cluster = start_small_ledger({7: 10**9, 8: 0, 9: 0}, block_interval="1s")
@@ -127,18 +125,20 @@ def test_saturated_gateway_commits_in_bounded_memory_after_a_halt():
     gateway = start_one_core_gateway(cluster)
     payment = {"id": "order", "from": 7, "to": 8, "amount": 1, "asset": 1}
     Path("payment.json").write_text(json.dumps(payment))
-    options = ["-D", 25, "-c", 200, "-m", 5000, "-d", "payment.json"]
+    options = ["-D", 16, "-c", 200, "-m", 5000, "-d", "payment.json"]
     load = start_h2load(cluster, token, "/v1/payments", *options)
     time.sleep(2)
     cluster.signal_nodes(signal.SIGSTOP, 1)
     time.sleep(2)
     cluster.signal_nodes(signal.SIGCONT, 1)
-    for _ in range(2):
-        (result,) = cluster.submit_operations([build_transfer(7, 8)], node="gateway")
-        check_promise(result["status"] == "committed", f"another token's payment got {result}")
+    while load.poll() is None:
+        payment["id"] = create_uuid7()
+        status, seconds = cluster.measure_request("/v1/payments", payment, node="gateway")
+        message = f"another token's payment got status {status} after {seconds:.1f} s"
+        check_promise(status == 201 and seconds < 8, message)
     peak_mib = read_kibibytes(f"/proc/{gateway.pid}/status", "VmHWM") >> 10
+    print(f"{peak_mib} MiB;", *re.findall("status codes.*", read_log("h2load")))
     check_promise(peak_mib < 1000, f"the gateway took {peak_mib} MiB")
-    check_promise(load.poll() is None, "another token's two payments outlasted the load")
 
 
 @pytest.mark.exclusive

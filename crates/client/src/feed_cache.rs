@@ -1,5 +1,5 @@
 //! Recently read blocks of the feed, so that all page readers of one block and partition
-//! share one fetch.
+//! share one fetch and one decoding.
 //!
 //! Its memory does not depend on the number of readers.
 
@@ -8,12 +8,12 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::future::try_join_all;
-use mergeledger_protocol::client::{BlockSelector, ExportedBlock, Query};
-use mergeledger_types::{BlockNumber, Partition, ShardId};
+use mergeledger_protocol::client::{BlockSelector, Query};
+use mergeledger_types::{BlockNumber, BodyView, DecidedBlock, Partition, ShardId};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 
-use crate::feed::{PageSource, ShardPage, merge_pages};
+use crate::feed::{PageSource, ShardPage, decode_block, merge_pages};
 use crate::{Client, ClientError};
 
 /// The newest range stays even if it is larger.
@@ -31,7 +31,7 @@ pub(crate) struct FeedRange {
     partition: Partition,
     pub block_numbers: Range<BlockNumber>,
     /// All non-empty ones, in the feed's order.
-    pub blocks: Vec<(ShardId, ExportedBlock)>,
+    pub blocks: Vec<(ShardId, DecidedBlock)>,
     byte_count: usize,
 }
 
@@ -128,7 +128,7 @@ impl FeedCache {
                 try_join_all(fetches).await?
             }
         };
-        let range = Arc::new(create_range(partition, block, &pages));
+        let range = Arc::new(create_range(partition, block, &pages)?);
         self.lock_state().insert_range(Arc::clone(&range));
         Ok(Some(range))
     }
@@ -165,12 +165,30 @@ async fn acquire_permit<'a>(
     Ok(result.map_err(|_| ClientError::Timeout)?.expect("the semaphore is open"))
 }
 
-fn create_range(partition: Partition, first_block: BlockNumber, pages: &[ShardPage]) -> FeedRange {
-    let (blocks, end_block) = merge_pages(pages);
-    let count_bytes =
-        |entry: &(ShardId, ExportedBlock)| size_of_val(entry) + entry.1.get_memory_bytes();
-    let byte_count = blocks.iter().map(count_bytes).sum();
-    FeedRange { partition, block_numbers: first_block..end_block, blocks, byte_count }
+fn create_range(
+    partition: Partition,
+    first_block: BlockNumber,
+    pages: &[ShardPage],
+) -> Result<FeedRange, ClientError> {
+    let (exported_blocks, end_block) = merge_pages(pages);
+    let decode_entry = |(shard, exported)| Ok((shard, decode_block(&exported)?));
+    let blocks: Vec<_> =
+        exported_blocks.into_iter().map(decode_entry).collect::<Result<_, ClientError>>()?;
+    let byte_count = blocks.iter().map(|it| size_of_val(it) + estimate_heap_bytes(&it.1)).sum();
+    Ok(FeedRange { partition, block_numbers: first_block..end_block, blocks, byte_count })
+}
+
+fn estimate_heap_bytes(decided: &DecidedBlock) -> usize {
+    let DecidedBlock { operations, refusals, actual_legs, .. } = decided;
+    let rows = operations.get_rows();
+    let count_body_bytes = |row| match operations.get_body(row) {
+        BodyView::Plain(_) => 0,
+        BodyView::Other(body) => size_of_val(body),
+        transfer => size_of_val(transfer.get_legs()),
+    };
+    let row_bytes = size_of_val(rows) + rows.iter().map(count_body_bytes).sum::<usize>();
+    let outcome_bytes = size_of_val(&refusals[..]) + size_of_val(&actual_legs[..]);
+    row_bytes + operations.get_memo_bytes() + outcome_bytes
 }
 
 impl CacheState {

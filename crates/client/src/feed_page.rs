@@ -5,7 +5,6 @@ use std::{cmp::Ordering, time::Duration};
 use mergeledger_types::{BlockNumber, Partition, ShardId, StoredOperation};
 use tokio::time::timeout;
 
-use crate::feed::decode_block;
 use crate::{Client, ClientError};
 
 /// A position in a partition of the feed, which is ordered by block, shard and index.
@@ -93,12 +92,11 @@ impl Client {
             }
             let range =
                 self.get_feed_cache().get_range(self, position.partition, position.block).await?;
-            for (shard, exported) in &range.blocks {
-                let Some(first_index) = position.find_first_index(exported.block, *shard) else {
+            for (shard, decided) in &range.blocks {
+                let Some(first_index) = position.find_first_index(decided.block, *shard) else {
                     continue;
                 };
-                operation_count +=
-                    decode_block(exported)?.operations.len().saturating_sub(first_index as usize);
+                operation_count += decided.operations.len().saturating_sub(first_index as usize);
                 if operation_count >= limit {
                     return Ok(());
                 }
@@ -125,9 +123,8 @@ impl FeedPage {
     async fn read_next_range(&mut self, client: &Client, limit: usize) -> Result<(), ClientError> {
         let start = self.next_position;
         let range = client.get_feed_cache().get_range(client, start.partition, start.block).await?;
-        for &(shard, ref exported) in &range.blocks {
-            let Some(first_index) = start.find_first_index(exported.block, shard) else { continue };
-            let decided = decode_block(exported)?;
+        for &(shard, ref decided) in &range.blocks {
+            let Some(first_index) = start.find_first_index(decided.block, shard) else { continue };
             for index in first_index..decided.operations.len() as u32 {
                 if self.operations.len() >= limit {
                     self.next_position =

@@ -48,7 +48,7 @@ pub(crate) fn admit_request(
         let load_permit =
             caller.load.admit_request(class, byte_count as u64).inspect_err(|_| {
                 rejection_wait = find_rejection_delay(request.version(), byte_count as u64)
-.and_then(|delay| Some(Box::new((delay, caller.budget.admit_wait(0).ok()?))));
+                    .and_then(|delay| Some(Box::new((delay, caller.budget.admit_wait(0).ok()?))));
             })?;
         let read_permit = is_read.then(|| caller.budget.admit_read(uri_bytes)).transpose()?;
         Ok((load_permit, read_permit, caller))

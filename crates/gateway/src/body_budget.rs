@@ -1,8 +1,7 @@
 //! Bounds the memory of the request bodies that are in progress, and each token's share of it.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Weak};
 
 use axum::http::StatusCode;
 
@@ -11,6 +10,7 @@ use crate::limits::{
     MAX_PENDING_SINGLE_BYTES, MAX_SINGLE_BODY_BYTES,
 };
 use crate::problem::Problem;
+use crate::token_shares::TokenShares;
 
 /// A token holds at most this multiple of a pool's free bytes, so it cannot exhaust the pool, and
 /// greedy tokens converge on equal shares.
@@ -62,8 +62,7 @@ pub(crate) struct BodyBudgets {
     total_usage: Arc<Usage>,
     /// All unknown tokens together have the share of one token.
     anonymous_usage: Arc<Usage>,
-    /// By the token's secret hash.
-    token_usages: Arc<Mutex<HashMap<[u8; 32], Weak<Usage>>>>,
+    token_usages: Arc<TokenShares<Usage>>,
 }
 
 /// One thread's access to a token's share.
@@ -79,13 +78,7 @@ impl BodyBudgets {
     }
 
     pub fn create_token_budget(&self, secret_hash: [u8; 32]) -> Arc<TokenBudget> {
-        let mut usages = self.token_usages.lock().expect("no holder of the lock panics");
-        if usages.len() == usages.capacity() {
-            usages.retain(|_, usage| usage.strong_count() > 0);
-        }
-        let entry = usages.entry(secret_hash).or_default();
-        let token_usage = entry.upgrade().unwrap_or_default();
-        *entry = Arc::downgrade(&token_usage);
+        let token_usage = self.token_usages.get_share(secret_hash, Usage::default);
         Arc::new(TokenBudget { total_usage: Arc::clone(&self.total_usage), token_usage })
     }
 }

@@ -89,7 +89,6 @@ pub(crate) async fn read_feed(request: ApiRequest) -> Result<Response, Problem> 
     let (reservation, page) = if scope.can_read_all() {
         if wait_seconds > 0 {
             // A long poll reserves no memory while it waits.
-
             let page = client.read_feed_page(position, 1, wait_time).await?;
             position = page.operations.first().map_or(page.next_position, |(stored, _)| {
                 FeedPosition::from_partition(partition, stored.outcome.get_block()).max(position)
@@ -98,24 +97,27 @@ pub(crate) async fn read_feed(request: ApiRequest) -> Result<Response, Problem> 
         // A wait for the archive reserves no memory either.
         client.prefetch_feed_page(position, limit as usize).await?;
         (
-            gateway.budgets.feed.reserve_page(limit).await?,
+            gateway.budgets.feed.reserve_page(caller.secret_hash, limit).await?,
             client.read_feed_page(position, limit as usize, Duration::ZERO).await?,
         )
     } else {
-        read_scoped_page(gateway, scope, position, limit as usize, wait_time).await?
+        read_scoped_page(gateway, caller, position, limit as usize, wait_time).await?
     };
     let actors = client.find_actors(page.operations.iter().map(|row| row.0.actor).max()).await?;
     let block = page.next_position.block;
     // The position stays at a `from_block` that does not exist yet.
     let complete_block = block.saturating_sub(1).min(client.get_newest_block().unwrap_or_default());
     let restore = client.get_config().await?.origin.map(|origin| (lineage, origin.base_block));
-    let create_row = |row| PaymentResponse::from(row).with_lineage(restore).with_actor(&actors);
-    let response = FeedResponse {
-        operations: page.operations.iter().map(create_row).collect(),
-        next_cursor: format_position(lineage, page.next_position),
-        block: complete_block.0,
+    let row_count = page.operations.len();
+    let create_page = move || {
+        let create_row = |row| PaymentResponse::from(row).with_lineage(restore).with_actor(&actors);
+        FeedResponse {
+            operations: page.operations.iter().map(create_row).collect(),
+            next_cursor: format_position(lineage, page.next_position),
+            block: complete_block.0,
+        }
     };
-    Ok(reservation.create_encoded_response(response, request.coding))
+    Ok(reservation.create_encoded_response(row_count, request.coding, create_page).await)
 }
 
 fn parse_partition(

@@ -40,6 +40,7 @@ mod token;
 mod token_cache;
 mod token_fetcher;
 mod token_lease;
+mod token_shares;
 
 use std::sync::Arc;
 

@@ -3,24 +3,26 @@
 use std::time::{Duration, Instant};
 
 use mergeledger_client::{FeedPage, FeedPosition};
-use mergeledger_types::{Scope, StoredOperation};
+use mergeledger_types::StoredOperation;
+use tokio::task::yield_now;
 
 use crate::limits::MAX_PAGE_SIZE;
 use crate::page_budget::PageReservation;
+use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
 /// A page ends after this much scanning, also if it is empty.
 const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
 
-/// Like `Client::read_feed_page`, with only what `scope` may read. No row exists without a reservation.
+/// Like `Client::read_feed_page`, with only what `caller` may read. No row exists without a reservation.
 pub(crate) async fn read_scoped_page(
     gateway: &SharedGateway,
-    scope: &Scope,
+    caller: &Caller,
     position: FeedPosition,
     limit: usize,
     wait_time: Duration,
 ) -> Result<(PageReservation, FeedPage), Problem> {
-    let (client, start_time) = (&gateway.client, Instant::now());
+    let (client, scope, start_time) = (&gateway.client, caller.get_scope(), Instant::now());
     let scan_size = MAX_PAGE_SIZE as usize;
     let mut result = FeedPage { operations: Vec::new(), next_position: position };
     let mut kept_reservation = None;
@@ -35,8 +37,12 @@ pub(crate) async fn read_scoped_page(
         client.prefetch_feed_page(position, scan_size).await?;
         // The budget is for JSON, so it covers the decoded rows of the scan and of the result.
         let mut reservation = match kept_reservation.take() {
-            Some(reservation) => reservation,
-            None => gateway.budgets.feed.reserve_page(MAX_PAGE_SIZE).await?,
+            Some(reservation) => {
+                // A scan of cached blocks waits for nothing else.
+                yield_now().await;
+                reservation
+            }
+            None => gateway.budgets.feed.reserve_page(caller.secret_hash, MAX_PAGE_SIZE).await?,
         };
         let mut page = client.read_feed_page(position, scan_size, Duration::ZERO).await?;
         let filter_row =

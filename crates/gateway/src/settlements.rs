@@ -110,7 +110,8 @@ pub(crate) async fn list_settlements(request: ApiRequest) -> Result<Response, Pr
         None => None,
     };
     for row_count in LIST_ROW_COUNTS.map(|count| count.min(max_row_count)) {
-        let reservation = gateway.budgets.settlements.reserve_page(row_count).await?;
+        let reservation =
+            gateway.budgets.settlements.reserve_page(caller.secret_hash, row_count).await?;
         let range = SettlementRange { cursor, limit: row_count };
         let read = SettlementListResponse::read_settlements(&caller.client, id, range, consistency);
         let (mut list, next_position) = read.await?.map_err(describe_list_refusal)?;
@@ -121,7 +122,7 @@ pub(crate) async fn list_settlements(request: ApiRequest) -> Result<Response, Pr
             }
             Some(_) => continue,
         }
-        return Ok(reservation.create_response(list));
+        return Ok(reservation.create_response(list.settlements.len(), || list).await);
     }
     let detail =
         format!("the list has over {MAX_PAGE_SIZE} settlements; read it with limit and cursor");

@@ -1,5 +1,7 @@
 //! The routes that the indexer answers.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::response::Response;
 use mergeledger_client::Consistency;
@@ -138,7 +140,7 @@ pub(crate) async fn list_entries(request: ApiRequest) -> Result<Response, Proble
     let lineage = gateway.index.get_lineage().await?;
     let request = request.parse_query::<PageParameters>()?.to_request(gateway, lineage)?;
     let min_block = wait_for_index(gateway, request, consistency).await?;
-    let reservation = gateway.budgets.index.reserve_page(request.limit).await?;
+    let reservation = gateway.budgets.index.reserve_page(caller.secret_hash, request.limit).await?;
     let page = gateway.index.list_entries(id, period, request, Some(min_block)).await?;
     if page.rows.is_empty() {
         read_account(
@@ -149,11 +151,13 @@ pub(crate) async fn list_entries(request: ApiRequest) -> Result<Response, Proble
         )
         .await?;
     }
-    Ok(reservation.create_response(EntryListResponse {
+    let row_count = page.rows.len();
+    let create_page = move || EntryListResponse {
         entries: page.rows.iter().map(EntryResponse::from).collect(),
         next_cursor: format_next_cursor(lineage, &page),
         block: page.block.0,
-    }))
+    };
+    Ok(reservation.create_response(row_count, create_page).await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -226,17 +230,19 @@ pub(crate) async fn find_payments(request: ApiRequest) -> Result<Response, Probl
     let lineage = gateway.index.get_lineage().await?;
     let request = request.parse_query::<PageParameters>()?.to_request(gateway, lineage)?;
     let min_block = wait_for_index(gateway, request, consistency).await?;
-    let reservation = gateway.budgets.index.reserve_page(request.limit).await?;
+    let reservation = gateway.budgets.index.reserve_page(caller.secret_hash, request.limit).await?;
     let page = gateway.index.find_reference(reference, request, Some(min_block)).await?;
     let next_cursor = format_next_cursor(lineage, &page);
     let actors = gateway.client.find_actors(page.rows.iter().map(|row| row.0.actor).max()).await?;
-    let create_row = |(stored, timestamp_micros)| {
+    let (row_count, caller) = (page.rows.len(), Arc::clone(caller));
+    let create_row = move |(stored, timestamp_micros)| {
         let row = (caller.get_scope().filter_record(stored)?, timestamp_micros);
         Some(PaymentResponse::from(&row).with_actor(&actors))
     };
-    Ok(reservation.create_response(PaymentListResponse {
+    let create_page = move || PaymentListResponse {
         payments: page.rows.into_iter().filter_map(create_row).collect(),
         next_cursor,
         block: page.block.0,
-    }))
+    };
+    Ok(reservation.create_response(row_count, create_page).await)
 }
