@@ -79,7 +79,6 @@ def count_loopback_bytes():
     return int(re.search(r"lo:\s*(\d+)", Path("/proc/net/dev").read_text())[1])
 
 
-@pytest.mark.known_bug("readers-13")
 def test_lookup_that_includes_a_lost_payment_is_answered():
     cluster = start_ledger_with_declared_loss()
     for path, body in [("/v1/payments/lookup", {"ids": ORDER_IDS}), ("/v1/payments/lost", None)]:
@@ -88,7 +87,6 @@ def test_lookup_that_includes_a_lost_payment_is_answered():
         check_promise(status in (200, 410), f"{path}: expected 200 or 410, got {status} {reply}")
 
 
-@pytest.mark.known_bug("readers-14")
 def test_abandoned_lookup_of_a_lost_payment_ends():
     cluster = start_ledger_with_declared_loss()
     ids = [*ORDER_IDS, *(create_uuid7() for _ in range(9900))]

@@ -119,21 +119,19 @@ def test_requests_that_wait_for_the_tokens_count_against_the_limit():
 @pytest.mark.exclusive
 @pytest.mark.resources(seconds=40, memory_gib=4)
 def test_saturated_gateway_commits_in_bounded_memory_after_a_halt():
-    """capacity-1 and capacity-4. Up to 1,000,000 payments wait in the sockets of one thread."""
+    """capacity-1 and capacity-4. Up to 1,000,000 reads wait in the sockets of one thread."""
     cluster = start_small_ledger({7: 10**9, 8: 0})
-    token = cluster.create_token("shop", "pay")
+    token = cluster.create_token("reader", "read")
     gateway = start_one_core_gateway(cluster)
-    payment = {"id": "order", "from": 7, "to": 8, "amount": 1, "asset": 1}
-    Path("payment.json").write_text(json.dumps(payment))
-    options = ["-D", 16, "-c", 200, "-m", 5000, "-d", "payment.json"]
-    load = start_h2load(cluster, token, "/v1/payments", *options)
+    load = start_h2load(cluster, token, "/v1/accounts/7", "-D", 16, "-t", 2, "-c", 200, "-m", 5000)
     time.sleep(2)
     cluster.signal_nodes(signal.SIGSTOP, 1)
     time.sleep(2)
     cluster.signal_nodes(signal.SIGCONT, 1)
     while load.poll() is None:
-        payment["id"] = create_uuid7()
+        payment = {"id": create_uuid7(), "from": 7, "to": 8, "amount": 1, "asset": 1}
         status, seconds = cluster.measure_request("/v1/payments", payment, node="gateway")
+        print(seconds)
         message = f"another token's payment got status {status} after {seconds:.1f} s"
         check_promise(status == 201 and seconds < 8, message)
     peak_mib = read_kibibytes(f"/proc/{gateway.pid}/status", "VmHWM") >> 10

@@ -79,7 +79,6 @@ def test_typescript_call_fails_over_while_it_waits_for_a_connection():
     check_promise(status == "committed", f"beside a healthy gateway, the payment is {status}")
 
 
-@pytest.mark.known_bug("rules-6")
 def test_batch_with_many_requests_under_one_settlement_key_finishes():
     cluster = start_small_ledger({7: 100, 8: 0})
     cluster.start_gateway("--timeout", "8s")

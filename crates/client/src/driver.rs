@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use std::time::Duration;
 
 use mergeledger_protocol::client::RequestFrame;
 use mergeledger_transport::Endpoint;
@@ -17,6 +18,9 @@ use crate::connection::run_connection;
 use crate::core::{CallId, CallerId, ClientCore, ClientOutput, Reply};
 use crate::result_channel::ResultSender;
 use crate::{ClientError, ClusterConfig};
+
+/// Between the searches for reads whose caller has gone. The core's checks of its tasks cause the polls.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Driver {
     endpoint: Endpoint,
@@ -44,7 +48,20 @@ struct State {
     core: ClientCore,
     waiters: BTreeMap<CallId, (Waiter, Option<OwnedSemaphorePermit>)>,
     links: BTreeMap<NodeId, Link>,
+    cancellation_time: MonotonicTime,
     is_closed: bool,
+}
+
+impl State {
+    fn cancel_abandoned_reads(&mut self, now: MonotonicTime) {
+        if now >= self.cancellation_time {
+            self.cancellation_time = now + CANCELLATION_INTERVAL;
+            let is_abandoned =
+                |waiter: &Waiter| matches!(waiter, Waiter::Reply(it) if it.is_closed());
+            let waiters = self.waiters.iter().filter(|(_, (waiter, _))| is_abandoned(waiter));
+            self.core.cancel_reads(now, &waiters.map(|(&call, _)| call).collect());
+        }
+    }
 }
 
 pub enum Waiter {
@@ -76,8 +93,8 @@ impl Drop for CloseGuard {
 impl Driver {
     pub fn spawn(endpoint: Endpoint, core: ClientCore) -> Arc<Self> {
         let snapshot = RwLock::new(CoreSnapshot::new(&core));
-        let state =
-            State { core, waiters: BTreeMap::new(), links: BTreeMap::new(), is_closed: false };
+        let (waiters, links, cancellation_time) = Default::default();
+        let state = State { core, waiters, links, cancellation_time, is_closed: false };
         let driver = Arc::new(Self {
             endpoint,
             start_time: Instant::now(),
@@ -161,8 +178,9 @@ impl Driver {
     }
 
     fn poll_core(self: &Arc<Self>, state: &mut State) {
-        let mut outputs = Vec::new();
-        state.core.poll(self.get_time(), &mut outputs);
+        let (now, mut outputs) = (self.get_time(), Vec::new());
+        state.cancel_abandoned_reads(now);
+        state.core.poll(now, &mut outputs);
         // A send fails only if the caller gave up, or if the connection is about to report its end.
         for output in outputs {
             match output {

@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use mergeledger_protocol::DecodeError;
+use mergeledger_protocol::{DecodeError, client::LostBlocks};
 use mergeledger_types::{BlockNumber, ShardId};
 use rustix::io::Errno;
 
@@ -75,6 +75,9 @@ pub enum ArchiveFailure {
     Unavailable(io::Error),
     #[error("{cause}, and this replica lacks the blocks through {last_block} to repair it")]
     Lost { last_block: BlockNumber, cause: String },
+    /// Only of a lookup.
+    #[error("is unreadable: {0}")]
+    DeclaredLost(LostBlocks),
 }
 
 impl From<io::Error> for ArchiveFailure {
@@ -96,8 +99,11 @@ impl StorageError {
 
     /// Returns whether the archive answered, and the object is missing or corrupt.
     pub fn is_object_loss(&self) -> bool {
-        use ArchiveFailure::{Corrupt, Lost, Missing};
-        matches!(self, Self::Archive { failure: Missing | Corrupt(_) | Lost { .. }, .. })
+        use ArchiveFailure::{Corrupt, DeclaredLost, Lost, Missing};
+        matches!(
+            self,
+            Self::Archive { failure: Missing | Corrupt(_) | Lost { .. } | DeclaredLost(_), .. }
+        )
     }
 
     pub(crate) fn new_corrupt(file_name: &str, reason: impl fmt::Display) -> Self {

@@ -36,7 +36,7 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A session with one cluster. Dropping the last clone closes it.
 ///
-/// Dropping a call's future does not withdraw the call: its operations may still commit.
+/// Dropping a call's future ends a read, but withdraws no operation: it may still commit.
 #[derive(Clone)]
 pub struct Client {
     handle: Arc<Handle>,

@@ -65,6 +65,13 @@ impl<T> CallTable<T> {
         Some(call)
     }
 
+    pub fn list_slots(&self, is_selected: impl Fn(&T) -> bool) -> Vec<Slot> {
+        let slots = (0..).map(|index| self.first_slot.wrapping_add(index));
+        let calls = slots.zip(&self.entries).filter_map(|(slot, it)| Some((slot, &it.as_ref()?.1)));
+        let extended_calls = self.extended_calls.iter().map(|(&slot, it)| (slot, &it.1));
+        calls.chain(extended_calls).filter(|it| is_selected(it.1)).map(|it| it.0).collect()
+    }
+
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         self.find_next_expiry().map(|(deadline, _)| deadline)
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use mergeledger_protocol::client::{Rejection, Request};
 use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, NodeId};
 
+use super::calls::Origin;
 use super::health::{ClusterProgress, HealthState};
 use super::link::{FrameBuilder, PROBE_REQUEST_ID};
 use super::pacer::{FlushScope, Schedule};
@@ -119,6 +120,7 @@ impl Dispatcher {
                 failed_node,
                 history,
                 archive_states: Vec::new(),
+                archive_progress: Default::default(),
             },
         );
         self.queue_task(self.last_task_id);
@@ -202,15 +204,31 @@ impl Dispatcher {
         });
     }
 
-    /// Retries a task in flight whose archive read failed, without suspecting its node. It gets a new
-    /// ID, because the indices of a batch may have changed.
+    /// Retries a task in flight whose archive read failed, without suspecting its node.
     pub fn postpone_task(&mut self, now: MonotonicTime, id: TaskId) {
         let Attempt { node, .. } = self.detach_task(id).expect("the task is in flight");
-        let mut tracked = self.tasks.remove(&id).expect("the task exists");
+        let id = self.renumber_task(id);
+        let tracked = self.tasks.get_mut(&id).expect("the task exists");
         let until = now + self.backoff.draw_archive_delay(tracked.attempt_count);
         (tracked.state, tracked.failed_node) = (TaskState::Backoff { until }, Some(node));
+    }
+
+    /// For a task whose indices may have changed, so that late responses miss it. It must not be queued.
+    pub fn renumber_task(&mut self, id: TaskId) -> TaskId {
+        let tracked = self.tasks.remove(&id).expect("the task exists");
         self.last_task_id += 1;
         self.tasks.insert(self.last_task_id, tracked);
+        self.last_task_id
+    }
+
+    /// Removes the reads for which `is_needed` is false. One that occupies a node's window stays.
+    pub fn retain_reads(&mut self, mut is_needed: impl FnMut(&[Origin]) -> bool) {
+        for id in self.list_tasks(|tracked| {
+            tracked.get_attempt().is_none_or(|attempt| attempt.is_waiting_for_archive)
+                && matches!(&tracked.task.owner, Owner::Read(_, origins) if !is_needed(origins))
+        }) {
+            self.remove_task(id);
+        }
     }
 
     /// Sends a read in flight to the first healthy one of `nodes`, or else later to the same node.
@@ -648,7 +666,7 @@ impl Dispatcher {
         link.get_queue(kind).insert_task(tracked.task.get_caller(), id, tracked.task.get_cost());
     }
 
-    fn list_tasks(&self, is_selected: impl Fn(&TrackedTask) -> bool) -> Vec<TaskId> {
+    fn list_tasks(&self, mut is_selected: impl FnMut(&TrackedTask) -> bool) -> Vec<TaskId> {
         self.tasks.iter().filter(|(_, tracked)| is_selected(tracked)).map(|(&id, _)| id).collect()
     }
 

@@ -24,7 +24,7 @@ mod session;
 mod submissions;
 mod task;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -233,6 +233,14 @@ impl ClientCore {
     pub fn cancel_submissions(&mut self, now: MonotonicTime, caller: CallerId) {
         self.session.submissions.seal_caller_batches(caller, |task| self.dispatcher.add_task(task));
         self.dispatcher.fail_batches(caller, &ClientError::Closed);
+        self.request_poll(now);
+    }
+
+    /// Ends the reads of keys among `calls` with `Closed`, and drops the queries that no call needs.
+    pub fn cancel_reads(&mut self, now: MonotonicTime, calls: &BTreeSet<CallId>) {
+        let reads = &mut self.session.reads;
+        reads.cancel_calls(calls);
+        self.dispatcher.retain_reads(|origins| reads.has_unfinished_call(origins));
         self.request_poll(now);
     }
 

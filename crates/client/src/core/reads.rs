@@ -6,7 +6,7 @@
 //! A call for a block that may not exist yet first waits with a query without keys, so that its keys
 //! occupy neither the link's window nor the node's queue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -287,6 +287,18 @@ impl Reads {
         for run in origins.chunk_by(|left, right| left.slot == right.slot) {
             self.calls.extend_deadline(run[0].slot, deadline);
         }
+    }
+
+    pub fn cancel_calls(&mut self, ids: &BTreeSet<CallId>) {
+        if !ids.is_empty() {
+            for slot in self.calls.list_slots(|call| ids.contains(&call.id)) {
+                self.finish_call(slot, Err(ClientError::Closed));
+            }
+        }
+    }
+
+    pub fn has_unfinished_call(&mut self, origins: &[Origin]) -> bool {
+        origins.iter().any(|origin| self.calls.get_call(origin.slot).is_some())
     }
 
     pub fn fail_calls(&mut self, selector: BlockSelector, origins: &[Origin], error: &ClientError) {

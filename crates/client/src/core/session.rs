@@ -107,6 +107,13 @@ impl Session {
             // The rejection of an abandoned attempt says nothing about the current one.
             Response::Rejected(_) | Response::ArchiveRead { .. } | Response::Redirect(_)
                 if attempt_number != tracked.attempt_count || tracked.get_attempt().is_none() => {}
+            Response::Rejected(Rejection::Unavailable)
+                if self.submissions.has_answered_contestant(&tracked.task) =>
+            {
+                self.submissions.retain_pending_operations(&mut tracked.task);
+                let id = dispatcher.renumber_task(id);
+                dispatcher.handle_rejection(now, id, Rejection::Unavailable);
+            }
             Response::Rejected(rejection) => {
                 if rejection == Rejection::WrongNode {
                     self.request_config(node);
@@ -251,8 +258,10 @@ impl Session {
             }
             (_, ArchiveReadState::Failed) => dispatcher.postpone_task(now, id),
             (Owner::Read(_, origins), ArchiveReadState::Advanced) => {
-                tracked.task.deadline = now + self.timeout;
-                self.reads.extend_deadlines(origins, tracked.task.deadline);
+                if tracked.archive_progress.record_step(tracked.attempt_count) {
+                    tracked.task.deadline = now + self.timeout;
+                    self.reads.extend_deadlines(origins, tracked.task.deadline);
+                }
                 dispatcher.wait_for_archive(id);
             }
             _ => dispatcher.wait_for_archive(id),

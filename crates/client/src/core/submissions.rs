@@ -3,6 +3,7 @@
 //! Operations of all calls are staged per shard and caller, and sealed into batches. Each operation gets
 //! exactly one result, however many attempts answer for it.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use mergeledger_protocol::batch::{MAX_BATCH_OPERATION_COUNT, decode_batches, encode_batches};
@@ -281,6 +282,28 @@ impl Submissions {
             }
         }
         batch_state
+    }
+
+    /// Returns whether a pending operation has the ID of one with a result. A block executes one request
+    /// per settlement key, so each resend of the whole batch would execute the refused ones again.
+    pub fn has_answered_contestant(&mut self, task: &Task) -> bool {
+        let (Request::Submit { batch, .. }, Owner::Batch { origins, .. }) =
+            (&task.request, &task.owner)
+        else {
+            return false;
+        };
+        let is_pending =
+            Vec::from_iter(origins.iter().map(|&it| self.has_pending_operation(&[it])));
+        if !is_pending.contains(&false) {
+            return false;
+        }
+        let mut operations = OperationTable::default();
+        decode_batches(batch, &mut operations).expect("the client encoded the batch");
+        let mut ids = [BTreeSet::new(), BTreeSet::new()];
+        for (row, is_pending) in operations.get_rows().iter().zip(is_pending) {
+            ids[usize::from(is_pending)].extend(row.id.is_settlement().then_some(row.id));
+        }
+        !ids[0].is_disjoint(&ids[1])
     }
 
     /// Removes the operations that have a result from `task`, which must be a batch.

@@ -117,6 +117,28 @@ pub struct TrackedTask {
     pub history: AttemptHistory,
     /// By operation index, for the current attempt. Empty unless an operation needs the archive.
     pub archive_states: Vec<Option<ArchiveReadState>>,
+    pub archive_progress: ArchiveProgress,
+}
+
+/// Counts a lookup's reports of `Advanced`. Each attempt starts over, and repeats the earlier ones.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ArchiveProgress {
+    attempt_number: u16,
+    step_count: u32,
+    max_step_count: u32,
+}
+
+impl ArchiveProgress {
+    /// Returns whether no earlier attempt has come this far.
+    pub fn record_step(&mut self, attempt_number: u16) -> bool {
+        if attempt_number != self.attempt_number {
+            (self.attempt_number, self.step_count) = (attempt_number, 0);
+        }
+        self.step_count += 1;
+        let is_new = self.step_count > self.max_step_count;
+        self.max_step_count = self.max_step_count.max(self.step_count);
+        is_new
+    }
 }
 
 /// The attempts of a batch that may execute. The cluster reports the second one to execute as a

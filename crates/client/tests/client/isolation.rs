@@ -7,13 +7,13 @@ use mergeledger_client::{
     Client, ClientError, ClientOptions, Consistency, FeedPosition, Rejection,
 };
 use mergeledger_protocol::client::{ArchiveReadState, MAX_READ_KEY_COUNT, Response};
-use mergeledger_types::{AccountId, BlockNumber, PaymentId, Role};
+use mergeledger_types::{AccountId, BlockNumber, NodeId, PaymentId, Role};
 use tokio::time::timeout;
 
 use crate::fake_cluster::{ARCHIVED_ID, LAST_ARCHIVED_BLOCK};
 use crate::fake_ledger::{SHARD_COUNT, create_transfer, create_transfers};
 use crate::fake_server::FakeServer;
-use crate::harness::Harness;
+use crate::harness::{Harness, LinkFault, TIMEOUT_MILLIS};
 
 fn create_archive_response(state: ArchiveReadState) -> Response {
     Response::ArchiveRead { state, indices: Vec::new() }
@@ -43,6 +43,47 @@ fn lookup_of_an_unreadable_id_fails_alone() {
         harness.wait_until(|harness| harness.replies.contains_key(&archived_call));
         assert_eq!(harness.replies[&archived_call], Err(ClientError::Timeout));
     }
+}
+
+/// readers-13
+#[test]
+fn lookup_whose_attempts_repeat_their_progress_ends_by_its_deadline() {
+    let mut harness = Harness::new(3);
+    harness.cluster.archive_response = Some(create_archive_response(ArchiveReadState::Advanced));
+    let call = harness.core.find_payments(harness.get_time(), &[ARCHIVED_ID], Consistency::Session);
+    for _ in 0..TIMEOUT_MILLIS / 1000 + 2 {
+        harness.link_faults.extend((1..=3).map(|node| (NodeId(node), LinkFault::Killed)));
+        harness.run_for(1);
+        harness.link_faults.clear();
+        harness.run_for(999);
+    }
+    assert!(harness.cluster.archive_query_count > 2);
+    assert_eq!(harness.replies.get(&call), Some(&Err(ClientError::Timeout)));
+}
+
+/// readers-14
+#[tokio::test]
+async fn abandoned_lookup_frees_its_capacity_before_its_deadline() {
+    let server = FakeServer::start().await;
+    server.lock_cluster().archive_response =
+        Some(create_archive_response(ArchiveReadState::Queued));
+    let options = ClientOptions {
+        timeout: Duration::from_secs(600),
+        max_pending_count: 1,
+        ..Default::default()
+    };
+    let client = Client::connect(&server.create_profile(Role::Admin), options).await.unwrap();
+    let wait_for_query = async {
+        while server.lock_cluster().archive_query_count == 0 {
+            server.wait_for_blocks(1).await;
+        }
+    };
+    tokio::select! {
+        result = client.find_payments(&[ARCHIVED_ID], Consistency::Session) => panic!("{result:?}"),
+        () = wait_for_query => {}
+    }
+    let lookup = client.find_payments(&[PaymentId(1)], Consistency::Session);
+    assert_eq!(timeout(Duration::from_secs(30), lookup).await, Ok(Ok(vec![None])));
 }
 
 #[test]

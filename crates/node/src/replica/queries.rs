@@ -13,7 +13,7 @@ use mergeledger_protocol::client::{
     Answer, BlockSelector, ExportedBlock, HistoryHash, LostBlocks, MAX_READ_KEY_COUNT,
     MAX_SETTLEMENT_READ_ID_COUNT, Query, Rejection, Response,
 };
-use mergeledger_storage::{LookupTarget, ShardStore, StorageError};
+use mergeledger_storage::{ArchiveFailure, LookupTarget, ShardStore, StorageError};
 use mergeledger_types::{AccountId, BlockNumber, DecidedBlock, MonotonicTime, Scope};
 
 use self::lookups::{answer_new_lookups, create_lookup_answer};
@@ -230,7 +230,13 @@ impl QueryTask {
         for (mut query, shared_answer) in queries.into_iter().zip(shared_answers) {
             let result = match shared_answer {
                 Some(answer) => Ok(Some(query.create_response(self.finished_block, answer))),
-                None if query.is_history_query() => self.read_history(&mut query),
+                None if query.is_history_query() => match self.read_history(&mut query) {
+                    Err(StorageError::Archive {
+                        failure: ArchiveFailure::DeclaredLost(blocks),
+                        ..
+                    }) => Ok(Some(Response::Rejected(Rejection::BlocksLost(blocks)))),
+                    result => result,
+                },
                 None => Ok(self.read_ledger(&mut query)),
             };
             match result.transpose() {

@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use mergeledger_protocol::client::LostBlocks;
 use mergeledger_types::BlockNumber;
 
 use super::catalog::{Catalog, CatalogEntry, select_in_blocks};
 use super::id_filter::IdFilter;
 use super::reader::{EntryReader, EntrySource};
-use crate::StorageError;
 use crate::history::cache::FileId;
 use crate::history::candidates::{Candidate, CandidateList, group_by_block};
 use crate::history::files::{BlockRange, ShardFiles};
@@ -20,6 +20,7 @@ use crate::history::page::Page;
 use crate::history::part::StoredBlock;
 use crate::history::query::{Query, QueryList, probe_filter};
 use crate::history::target::LookupTarget;
+use crate::{ArchiveFailure, StorageError};
 
 /// With at most this many blocks per ID, their filters would cost more requests than they save.
 const MAX_UNFILTERED_BLOCK_COUNT: usize = 3;
@@ -113,7 +114,7 @@ impl ArchiveSearch {
     }
 
     /// The unresolved positions are those that a missing or corrupt object may hold. They come with
-    /// the error of one such object.
+    /// the error of one such object, which is `DeclaredLost` if that applies to its blocks.
     pub fn read_operations(
         self,
         files: &ShardFiles,
@@ -149,6 +150,20 @@ impl ArchiveSearch {
             }
         }
         let positions = list_positions(failed_probes.iter().map(|it| (&it.0, it.1)), &resolver);
+        let is_needed = |(probe, range): &&(EntryProbe, _)| {
+            !list_positions([(probe, *range)], &resolver).is_empty()
+        };
+        if let Some((probe, range)) = failed_probes.iter().find(is_needed)
+            && let source = (EntrySource { files, file_id: probe.file_id, entry: &probe.entry })
+            && let Ok(Some(last_block)) = source.find_declared_loss_end(range.first)
+        {
+            let blocks = LostBlocks { first_block: range.first, last_block };
+            let object_name = probe.entry.object.to_name().0;
+            loss = Some(StorageError::Archive {
+                object_name,
+                failure: ArchiveFailure::DeclaredLost(blocks),
+            });
+        }
         let lookup = resolver.into_lookup(positions);
         let loss = loss.filter(|_| !lookup.unresolved_positions.is_empty());
         Ok((lookup, loss))

@@ -71,6 +71,18 @@ impl EntrySource<'_> {
         self.read_prefix(range.intersect_range(self.entry.blocks), read_blocks).1
     }
 
+    /// Returns the last block of the declared loss that contains `block`, within the entry.
+    pub fn find_declared_loss_end(
+        self,
+        block: BlockNumber,
+    ) -> Result<Option<BlockNumber>, StorageError> {
+        let Self { files, entry, .. } = self;
+        let listing = RepairListing::read(files.get_archive(entry.object)?, entry.object)?;
+        let mut declarations = listing.iter_ranges(super::name::RepairKind::LossDeclaration);
+        let declared = declarations.find(|range| range.contains_block(block));
+        Ok(declared.map(|range| range.last.min(entry.blocks.last)))
+    }
+
     fn read_and_shorten<T>(
         self,
         range: &mut BlockRange,
@@ -260,12 +272,9 @@ impl ShardStore {
         &self,
         block: BlockNumber,
     ) -> Result<Option<BlockNumber>, StorageError> {
-        let (_, entry) = self.get_catalog_entry(block)?;
-        let listing =
-            RepairListing::read(self.get_files().get_archive(entry.object)?, entry.object)?;
-        let mut declarations = listing.iter_ranges(super::name::RepairKind::LossDeclaration);
-        let declared = declarations.find(|range| range.contains_block(block));
-        Ok(declared.map(|range| range.last.min(entry.blocks.last)))
+        let (file_id, entry) = self.get_catalog_entry(block)?;
+        EntrySource { files: self.get_files(), file_id, entry: &entry }
+            .find_declared_loss_end(block)
     }
 
     /// `block` must have been deleted locally.
