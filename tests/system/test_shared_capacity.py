@@ -131,7 +131,7 @@ def test_saturated_gateway_commits_in_bounded_memory_after_a_halt():
     while load.poll() is None:
         payment = {"id": create_uuid7(), "from": 7, "to": 8, "amount": 1, "asset": 1}
         status, seconds = cluster.measure_request("/v1/payments", payment, node="gateway")
-        print(seconds)
+        print(f"{seconds:.1f} s")
         message = f"another token's payment got status {status} after {seconds:.1f} s"
         check_promise(status == 201 and seconds < 8, message)
     peak_mib = read_kibibytes(f"/proc/{gateway.pid}/status", "VmHWM") >> 10

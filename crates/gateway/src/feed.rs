@@ -107,7 +107,7 @@ pub(crate) async fn read_feed(request: ApiRequest) -> Result<Response, Problem> 
     let block = page.next_position.block;
     // The position stays at a `from_block` that does not exist yet.
     let complete_block = block.saturating_sub(1).min(client.get_newest_block().unwrap_or_default());
-    let restore = client.get_config().await?.origin.map(|origin| (lineage, origin.base_block));
+    let restore = client.get_cached_config().origin.map(|origin| (lineage, origin.base_block));
     let row_count = page.operations.len();
     let create_page = move || {
         let create_row = |row| PaymentResponse::from(row).with_lineage(restore).with_actor(&actors);

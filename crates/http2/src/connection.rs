@@ -17,6 +17,8 @@ use crate::{Limits, Service};
 
 /// A longer header block is no mistake of a caller, and ends the connection.
 const MAX_BLOCK_BYTES: usize = 16 << 20;
+/// One read can have thousands of requests, and the thread's other connections wait for the turn.
+const MAX_TURN_HEAD_COUNT: usize = 256;
 const DRAIN_PING: [u8; 8] = *b"shutdown";
 const PRIORITY_BYTES: usize = 5;
 
@@ -82,10 +84,16 @@ impl<S: Service> Connection<S> {
         }
     }
 
-    /// Removes the complete frames from `input`. An error ends the connection.
-    pub fn receive_frames(&mut self, input: &mut &[u8]) -> Result<(), ErrorCode> {
-        let mut has_larger_windows = false;
-        while let Some(frame) = Frame::parse_frame(input)? {
+    /// Removes the complete frames from `input`, and returns false if it has left some for the next
+    /// turn. An error ends the connection.
+    pub fn receive_frames(&mut self, input: &mut &[u8]) -> Result<bool, ErrorCode> {
+        let (mut has_larger_windows, mut head_count, mut rest) = (false, 0, *input);
+        while let Some(frame) = Frame::parse_frame(&mut rest)? {
+            head_count += usize::from(frame.kind == kind::HEADERS);
+            if head_count > MAX_TURN_HEAD_COUNT {
+                break;
+            }
+            *input = rest;
             self.check_frame(&frame)?;
             match frame.kind {
                 kind::DATA => self.receive_data(frame)?,
@@ -108,7 +116,7 @@ impl<S: Service> Connection<S> {
         if has_larger_windows {
             self.streams.wake_all_streams();
         }
-        Ok(())
+        Ok(head_count <= MAX_TURN_HEAD_COUNT)
     }
 
     /// Returns body bytes to the receive window, in few updates.

@@ -50,6 +50,7 @@ pub async fn serve_connection(
         connection: Connection::new(service, limits, Arc::clone(&queue)),
         queue,
         partial_frame: Vec::new(),
+        has_unparsed_frames: false,
         output_charge: None,
         body_charge: None,
         needs_flush: false,
@@ -86,6 +87,8 @@ struct Driver<T, S: Service> {
     connection: Connection<S>,
     queue: Arc<EventQueue>,
     partial_frame: Vec<u8>,
+    /// They precede the partial frame, in its buffer.
+    has_unparsed_frames: bool,
     /// With its size, while the socket takes no more.
     output_charge: Option<(usize, S::Charge)>,
     /// With its size, while handlers leave more than [`MAX_UNCHARGED_BODY_BYTES`] unread.
@@ -179,18 +182,21 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Service> Driver<T, S> {
         let mut is_closed = false;
         // After a short read, the next one only registers the waker.
         while !is_closed
+            && !self.has_unparsed_frames
             && input.len() < input.capacity()
             && let Poll::Ready(byte_count) = pin!(self.socket.read_buf(&mut input)).poll(context)?
         {
             is_closed = byte_count == 0;
         }
-        if input.len() == input.capacity() {
-            context.waker().wake_by_ref();
-        }
-        if input.len() > self.partial_frame.len() {
+        let may_have_input = self.has_unparsed_frames || input.len() == input.capacity();
+        if self.has_unparsed_frames || input.len() > self.partial_frame.len() {
             let mut rest = &input[..];
-            self.connection.receive_frames(&mut rest).map_err(ConnectionError::Protocol)?;
+            self.has_unparsed_frames =
+                !self.connection.receive_frames(&mut rest).map_err(ConnectionError::Protocol)?;
             (self.partial_frame, self.silent_period_count) = (rest.to_vec(), 0);
+        }
+        if may_have_input || self.has_unparsed_frames {
+            context.waker().wake_by_ref();
         }
         if is_closed { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
