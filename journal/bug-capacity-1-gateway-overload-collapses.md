@@ -1,6 +1,6 @@
 # capacity-1: An overloaded gateway commits a fraction of its capacity
 
-Status: open
+Status: partly fixed
 
 **Found by** a model that tested 0.5.0.
 
@@ -8,6 +8,13 @@ Status: open
 
 **Cause**, as read. The token lease is renewed on a request's runtime, so it expires behind a long run queue. Every request then waits for `fetch_lock` ([capacity-4](bug-capacity-4-short-halt-stops-loaded-gateway.md)), in a queue that no limit counts ([capacity-6](bug-capacity-6-unauthenticated-requests-are-unbounded.md)).
 
-**Proposed fix**, not tried. Renew the lease on the client's runtime. Answer 429 by queue delay, before a handler starts.
+At 250,000 single payments/s on one core, the build before the fix committed nothing for 17 s at a time, and reached 5.9 GB.
 
-**Test.** None for the throughput, which depends on the machine. The test of capacity-6 covers the unbounded queue.
+**Fix.** [Load shedding](load-shedding.md): the tokens are fetched on their own thread and client, and a limit on each token's pending cost falls while a queue persists.
+
+**Cost.** One thread and one client per gateway. A token with over 1,024 pending requests, or 512 KiB of pending batches, can get 429 where it waited before.
+
+**What remains.** A small request's rejection takes a third of its service. So single payments at twice a thread's capacity commit about 60% of that capacity.
+While 200 connections each keep thousands of requests in flight on one thread, another token's payment takes about 1 s.
+
+**Test.** `test_saturated_gateway_commits_in_bounded_memory_after_a_halt` and `test_backlog_of_a_slow_cluster_is_rejected_far_below_the_memory_limit` fail without the fix. The remainder has none, because it depends on the machine.

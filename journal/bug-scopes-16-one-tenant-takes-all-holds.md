@@ -8,6 +8,6 @@ Status: open
 
 **Cause**, as read. `free_hold_count` is one counter per shard, and nothing bounds a credential's share. The ID selects the shard, so a caller can choose it.
 
-**Proposed fix**, not tried. Bound the open holds per account or per namespace.
+**Proposed fix**, not tried. Bound the open holds per account or per namespace. Both are features. A fixed fraction would lower the documented limit of a ledger with one tenant, a share that depends on the others cannot take back open holds, and a count per namespace is new state in checkpoints, digests and restores.
 
 **Test.** The expected failure `test_one_tenant_cannot_take_every_hold_of_a_shard`.
