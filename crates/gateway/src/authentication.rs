@@ -104,7 +104,7 @@ pub(crate) fn reserve_token_wait(
     tokens: Option<&TokenCache>,
     request: &Request,
 ) -> Result<MemoryPermit, Problem> {
-    /// A connection buffers no more of the bodies that nothing reads.
+    /// Further unread bytes of a connection count against the limit of the server on buffers.
     const MAX_UNREAD_BODY_BYTES: usize = 1 << 20;
     let headers = request.headers();
     let token_budget = tokens.and_then(|tokens| tokens.find_token_budget(&hash_token(headers)?));
