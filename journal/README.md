@@ -113,6 +113,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [index-slices](index-slices.md) | How can a random ID read less of the index, without more memory? |
 | | [small-lookups](small-lookups.md) | What does a lookup of a few stored random IDs cost? |
 | | [http-2-server](http-2-server.md) | Why did gateways collapse, and why does the project have its own HTTP/2 server? |
+| | [load-shedding](load-shedding.md) | When does a gateway answer 429, and to whom? |
 | | [gateway-cost](gateway-cost.md) | Why does a busy gateway thread sleep, and why does it have its own JSON deserializer? |
 | | [http-2](http-2.md) | Which connections may be closed, and how does a gateway stop? |
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
@@ -136,12 +137,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Open
 
-[capacity-1](bug-capacity-1-gateway-overload-collapses.md),
 [capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
 [capacity-3](bug-capacity-3-bench-reports-violations-after-outage.md),
-[capacity-4](bug-capacity-4-short-halt-stops-loaded-gateway.md),
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
-[capacity-6](bug-capacity-6-unauthenticated-requests-are-unbounded.md),
 [clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
 [clocks-3](bug-clocks-3-audit-log-has-leader-clock.md),
 [clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md),
@@ -152,7 +150,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clocks-12](bug-clocks-12-halts-accumulate-block-time-lag.md),
 [clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
 [earlier-1](bug-earlier-1-status-omits-changed-clickhouse-table.md),
-[frames-4](bug-frames-4-feed-pages-block-a-gateway-thread.md),
 [heads-7](bug-heads-7-no-handover-with-slow-archive.md),
 [libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
 [libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
@@ -178,8 +175,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [readers-10](bug-readers-10-reversed-statement-period-accepted.md),
 [readers-11](bug-readers-11-hold-row-with-missing-payee-commits.md),
 [readers-12](bug-readers-12-release-breaks-file-order.md),
-[readers-13](bug-readers-13-lookup-of-lost-payment-hangs.md),
-[readers-14](bug-readers-14-abandoned-lookups-leak-memory.md),
 [readers-15](bug-readers-15-import-misses-refund-keys-of-0.4.0.md),
 [recovery-2](bug-recovery-2-expiring-hold-causes-empty-cuts.md),
 [remainders of 0.5.0](bug-remainders-of-0.5.0.md),
@@ -188,14 +183,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-27](bug-reports-27-date-with-time-zone-is-read-as-utc.md),
 [reports-29](bug-reports-29-openapi-permits-empty-lookup-id.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
-[rules-6](bug-rules-6-contested-key-never-resolves.md),
 [rules-8](bug-rules-8-valid-capture-contended.md),
 [rules-9](bug-rules-9-removed-limit-keeps-usage.md),
 [rules-11](bug-rules-11-close-account-never-returns.md),
 [scale-1](bug-scale-1-region-loss-raises-latency.md),
 [scopes-2](bug-scopes-2-expiring-admin-cannot-end-a-halt.md),
 [scopes-3](bug-scopes-3-two-expiries-share-one-id.md),
-[scopes-9](bug-scopes-9-scoped-feed-scan-delays-payments.md),
 [scopes-15](bug-scopes-15-renewed-file-is-never-read-again.md),
 [scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
 [seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
@@ -208,6 +201,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Partly fixed
 
+[capacity-1](bug-capacity-1-gateway-overload-collapses.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [history-1, checkpoint drops deferred](bug-history-1-checkpoint-drops-deferred-actors.md),
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
@@ -283,6 +277,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [callers-4b](bug-callers-4b-full-stderr-changes-exit-code.md),
 [callers-5](bug-callers-5-python-settlement-timestamp-raises.md),
 [callers-6](bug-callers-6-export-balances-fails-on-slow-link.md),
+[capacity-4](bug-capacity-4-short-halt-stops-loaded-gateway.md),
+[capacity-6](bug-capacity-6-unauthenticated-requests-are-unbounded.md),
 [capacity-7](bug-capacity-7-lookups-delay-balance-reads.md),
 [census-1](bug-census-1-replay-blames-files-for-overflow.md),
 [clients-1](bug-clients-1-pay-token-uses-import-id.md),
@@ -362,6 +358,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [frames-1](bug-frames-1-abandoned-batches-starve-their-retries.md),
 [frames-2](bug-frames-2-url-account-reads-bypass-the-memory-budget.md),
 [frames-3](bug-frames-3-early-rejection-is-lost-over-http2.md),
+[frames-4](bug-frames-4-feed-pages-block-a-gateway-thread.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [heads-1](bug-heads-1-leader-change-halts-ledger-in-archive-outage.md),
 [heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
@@ -479,6 +476,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [readers-6](bug-readers-6-import-exits-0-with-unpaid-rows.md),
 [readers-8](bug-readers-8-memo-after-semicolon-is-formula.md),
 [readers-9](bug-readers-9-split-number-before-last-amount.md),
+[readers-13](bug-readers-13-lookup-of-lost-payment-hangs.md),
+[readers-14](bug-readers-14-abandoned-lookups-leak-memory.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
 [recovery-1](bug-recovery-1-read-error-at-start-discards-history.md),
@@ -529,6 +528,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rules-1](bug-rules-1-large-family-halts-ledger.md),
 [rules-2](bug-rules-2-family-lookup-exhausts-memory.md),
 [rules-3](bug-rules-3-count-limit-under-old-rules-ends-ledger.md),
+[rules-6](bug-rules-6-contested-key-never-resolves.md),
 [rules-7](bug-rules-7-refusals-exhaust-all-replicas.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
@@ -540,6 +540,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [scopes-5](bug-scopes-5-hidden-leg-of-capture-is-readable.md),
 [scopes-7](bug-scopes-7-scoped-feed-pages-bypass-memory-budget.md),
 [scopes-8](bug-scopes-8-hold-lookups-bypass-memory-budget.md),
+[scopes-9](bug-scopes-9-scoped-feed-scan-delays-payments.md),
 [scopes-12](bug-scopes-12-cancel-of-ledger-id-answers-cancelled.md),
 [scopes-13](bug-scopes-13-cancel-reveals-hidden-outcome.md),
 [scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
