@@ -25,9 +25,7 @@ pub enum Lane {
     Demand,
     /// The ID check of a flush, in memory.
     IdCheck,
-    /// The repetition of the siblings' ID checks, in memory.
-    SiblingIdCheck,
-    /// The ID check of the IDs that need a read from disk, also for siblings.
+    /// The ID check of the IDs that need a read from disk.
     ColdIdCheck,
     /// Reads of history for clients, and the cross-check of IDs.
     HistoryQuery,
@@ -57,9 +55,8 @@ pub enum Lane {
 impl Lane {
     /// The lanes for which a client's new query can wait.
     pub const QUERIES: [Self; 2] = [Self::HistoryQuery, Self::Query];
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 15] = [
         Self::IdCheck,
-        Self::SiblingIdCheck,
         Self::ColdIdCheck,
         Self::HistoryQuery,
         Self::Compute,

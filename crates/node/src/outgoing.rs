@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use mergeledger_protocol::client::{ArchiveReadState, Rejection, RequestId, Response};
-use mergeledger_protocol::peer::{CheckRequest, PeerFrame, PeerMessage, ReplicaMessage};
+use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
 use mergeledger_types::{Lineage, MonotonicTime, NodeId, ShardId};
 
 use crate::links::Links;
@@ -174,8 +174,7 @@ fn estimate_message_bytes(message: &PeerMessage) -> usize {
                     block.effects.len() + entry_bytes.sum::<usize>()
                 })
                 .sum(),
-            ReplicaMessage::SnapshotChunk(bytes)
-            | ReplicaMessage::RepeatCheck(CheckRequest { payload: Some(bytes), .. }) => bytes.len(),
+            ReplicaMessage::SnapshotChunk(bytes) => bytes.len(),
             ReplicaMessage::Decisions(decisions) => {
                 decisions.entries.iter().map(|entry| entry.exceptions.get_byte_count()).sum()
             }

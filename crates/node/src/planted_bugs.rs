@@ -9,7 +9,7 @@ use mergeledger_executor::BlockResults;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::decisions::{EncodedExceptions, EntryDecisions};
 use mergeledger_protocol::peer::ExchangeBundle;
-use mergeledger_types::{BlockNumber, StoredOperation};
+use mergeledger_types::BlockNumber;
 
 use crate::context::Context;
 use crate::exchange::{Exchange, Waiter};
@@ -70,10 +70,6 @@ pub enum PlantedBug {
     MismatchStopsWriter,
     /// A parent has the state that the writer found, without the settlements of later blocks.
     ParentStateOmitsIdWindow,
-    /// A writer's search finds no ID. That of its siblings is correct.
-    WriterMissesIds,
-    /// A writer's search finds a parent, but none of its settlements.
-    WriterMissesSettlements,
 }
 
 thread_local! {
@@ -82,10 +78,6 @@ thread_local! {
 
 pub fn plant_bug(bug: PlantedBug) {
     PLANTED_BUG.set(Some(bug));
-}
-
-pub fn remove_bug() {
-    PLANTED_BUG.set(None);
 }
 
 pub(crate) fn is_planted(bug: PlantedBug) -> bool {
@@ -130,16 +122,6 @@ pub(crate) fn inject_checked_block(block: BlockNumber, oldest_block: BlockNumber
         Some(PlantedBug::ExpiredEntryExecutes) => block.max(oldest_block),
         _ => block,
     }
-}
-
-/// Implements [`PlantedBug::WriterMissesSettlements`].
-pub(crate) fn inject_missed_settlements(
-    mut hits: Vec<(u32, StoredOperation)>,
-) -> Vec<(u32, StoredOperation)> {
-    if is_planted(PlantedBug::WriterMissesSettlements) {
-        hits.retain(|hit| hit.1.to_view().body.get_settlement().is_none());
-    }
-    hits
 }
 
 /// Implements [`PlantedBug::MissingGrantIsFull`].

@@ -14,7 +14,7 @@ use mergeledger_types::{BlockNumber, Lineage, MonotonicTime, ShardId};
 use self::table::ReplicaTable;
 use crate::context::Context;
 use crate::exchange::Exchange;
-use crate::ingest::{ColdJobUsage, Intake, LookupScope};
+use crate::ingest::{ColdJobUsage, Intake};
 use crate::lane::Lane;
 use crate::log::ShardLog;
 use crate::replica::{Replica, ReplicaTask, can_report};
@@ -215,15 +215,10 @@ impl ReplicaSet {
             Lane::IdCheck => self.create_ready_tasks(lane, 0, context, |it, context| {
                 it.create_id_check_task(context)
             }),
-            Lane::SiblingIdCheck => self.create_ready_tasks(lane, 0, context, |it, context| {
-                it.create_sibling_check_task(LookupScope::Memory, context)
-            }),
             Lane::ColdIdCheck => {
                 let mut usage = ColdJobUsage::new();
                 self.create_tasks_in_turn(lane, context, |replica, context| {
-                    let task =
-                        replica.create_sibling_check_task(LookupScope::Disk, context).into_iter();
-                    task.chain(replica.create_cold_id_check_task(&mut usage, context))
+                    replica.create_cold_id_check_task(&mut usage, context)
                 })
             }
             Lane::Query => self.create_tasks_in_turn(lane, context, |replica, context| {
@@ -281,8 +276,7 @@ impl ReplicaSet {
                 for is_query in [false, true] {
                     let task = match is_query {
                         _ if ((shard, is_query) > last_queue) != is_later => None,
-                        false => (replica.create_sibling_check_task(LookupScope::Archive, context))
-                            .or_else(|| replica.create_archive_id_check_task(context)),
+                        false => replica.create_archive_id_check_task(context),
                         true => replica.create_archive_query_task(context),
                     };
                     if task.is_some() {

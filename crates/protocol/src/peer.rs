@@ -63,7 +63,7 @@ impl PeerMessage {
 
     /// Returns whether the message's size is independent of the number of payments.
     pub fn is_control(&self) -> bool {
-        use ReplicaMessage::{Blocks, Decisions, Effects, Entries, RepeatCheck, SnapshotChunk};
+        use ReplicaMessage::{Blocks, Decisions, Effects, Entries, SnapshotChunk};
         match self {
             Self::Sequencer(_) | Self::Subscribe(_) | Self::Timestamp(_) | Self::Echo { .. } => {
                 true
@@ -71,12 +71,7 @@ impl PeerMessage {
             Self::Exchange(_) | Self::Relay { .. } => false,
             Self::Replica { message, .. } => !matches!(
                 message,
-                Entries(_)
-                    | Blocks(_)
-                    | SnapshotChunk(_)
-                    | Effects(_)
-                    | Decisions(_)
-                    | RepeatCheck(_)
+                Entries(_) | Blocks(_) | SnapshotChunk(_) | Effects(_) | Decisions(_)
             ),
         }
     }
@@ -174,47 +169,6 @@ pub enum ReplicaMessage {
         block: BlockNumber,
         digest: Option<ShardDigest>,
     },
-    /// It travels with its entry, and so is no control message.
-    RepeatCheck(CheckRequest),
-    CheckRepeated {
-        id: CheckId,
-        verdict: CheckVerdict,
-        finished_block: BlockNumber,
-    },
-}
-
-/// Asks for a second search of history, from `first_block` through the payload's checked block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckRequest {
-    pub id: CheckId,
-    pub first_block: BlockNumber,
-    /// An [`EntryPayload`](crate::entry::EntryPayload). `None` for an entry, which the receiver has.
-    pub payload: Option<Bytes>,
-}
-
-/// Unique for one writer of one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum CheckId {
-    Entry {
-        epoch: ShardEpoch,
-        position: u64,
-    },
-    /// Operations that are in no entry yet.
-    Parts {
-        epoch: ShardEpoch,
-        number: u64,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CheckVerdict {
-    /// No searched block has one of the IDs, or a newer state of a settlement's parent.
-    Confirmed,
-    /// Another verdict follows if the search goes on with a read.
-    Unconfirmed,
-    IdIsStored,
-    /// The sender cannot search until it has rebuilt its ID index.
-    IndexIsIncomplete,
 }
 
 /// The digest of all messages that the sender's replica has computed for `round`.

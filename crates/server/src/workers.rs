@@ -55,7 +55,7 @@ impl WorkerPool {
                 Lane::Log | Lane::Sequencer | Lane::Head => (1, 0),
                 // Its long tasks yield to the short rounds of the previous block.
                 Lane::Demand => (worker_count, 7),
-                Lane::IdCheck | Lane::SiblingIdCheck => (worker_count, 0),
+                Lane::IdCheck => (worker_count, 0),
                 Lane::Compute | Lane::Query | Lane::Transfer => (worker_count, 5),
                 // Redundancy comes before throughput. Snapshot transfers wait for the archive.
                 Lane::Recovery => (worker_count.max(4), 0),

@@ -29,9 +29,7 @@ pub(crate) struct BatchPart {
     pub(super) submission: Option<Submission>,
     /// No block up to this one decided any of `ids`.
     pub checked_block: Option<BlockNumber>,
-    /// A sibling has repeated the check through this block, outside the stream.
-    pub confirmed_block: BlockNumber,
-    /// How often the part's entry was retracted, or skipped because its check had expired.
+    /// The blocks that have skipped the part because its check had expired.
     pub skip_count: u8,
     /// The index of each operation in the client's batch, ascending. `None` for a whole batch.
     client_indices: Option<Vec<u32>>,
@@ -58,7 +56,6 @@ impl BatchPart {
             ids: operations.get_rows().iter().map(|row| row.id).collect(),
             submission: None,
             checked_block: None,
-            confirmed_block: BlockNumber(0),
             skip_count: 0,
             client_indices: None,
             first_response: Some(FirstResponse { arrival_time, cost, other_results }),
@@ -78,7 +75,6 @@ impl BatchPart {
             ids: Vec::new(),
             submission: Some(submission),
             checked_block: None,
-            confirmed_block: BlockNumber(0),
             skip_count: 0,
             client_indices: None,
             first_response: Some(FirstResponse { arrival_time, cost, other_results: Vec::new() }),
@@ -148,7 +144,6 @@ impl BatchPart {
             bytes: self.encode_operations(operations, first_index, indices.iter().copied()),
             ids: indices.iter().map(|&index| self.ids[index as usize]).collect(),
             checked_block: self.checked_block,
-            confirmed_block: self.confirmed_block,
             submission: None,
             skip_count: self.skip_count,
             client_indices: Some(indices.iter().map(|&it| self.get_client_index(it)).collect()),

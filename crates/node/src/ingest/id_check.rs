@@ -27,7 +27,7 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 pub(super) const COLD_PART_ID_COUNT: usize = 64;
 
 /// Few encoded operations are shorter, which spares the table most reallocations.
-pub(super) const OPERATION_BYTES: usize = 18;
+const OPERATION_BYTES: usize = 18;
 
 /// Where a check may look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,8 +131,6 @@ impl IdCheckResult {
         operations: OperationTable,
     ) {
         let ids = Vec::from_iter(operations.get_rows().iter().map(|row| row.id));
-        #[cfg(feature = "planted-bugs")]
-        let ids = if is_planted(PlantedBug::WriterMissesIds) { Vec::new() } else { ids };
         match find_ids(search.store, &ids, search.blocks.clone(), self.scope) {
             Ok((lookup, loss)) => {
                 self.error = self.error.take().or(loss);
@@ -335,7 +333,7 @@ fn group_for_archive(ids: &[PaymentId], mut indices: &[u32]) -> Vec<Vec<u32>> {
     groups
 }
 
-pub(super) fn find_ids(
+fn find_ids(
     store: &ShardStore,
     ids: &[PaymentId],
     blocks: RangeInclusive<BlockNumber>,

@@ -65,12 +65,21 @@ impl ParentSearch<'_> {
             return Ok(ParentSearchResult::default());
         }
 
-        let ids = settlements.iter().map(|(_, it)| it.parent).collect();
-        let Families { resolved_ids, hits, loss } =
-            find_families(self.store, self.scope, ids, &self.blocks)?;
-        #[cfg(feature = "planted-bugs")]
-        let hits = crate::planted_bugs::inject_missed_settlements(hits);
-        let records = FamilyRecords::new(hits.iter().map(|hit| &hit.1));
+        let mut ids = Vec::from_iter(settlements.iter().map(|(_, it)| it.parent));
+        ids.sort_unstable();
+        ids.dedup();
+        let (mut hits, mut loss) = (Vec::new(), None);
+        for target in [LookupTarget::Record, LookupTarget::LastCommit] {
+            let lookup = Lookup { ids: &ids, target };
+            let (result, error) =
+                self.scope.find_operations(self.store, lookup, self.blocks.clone())?;
+            let is_resolved =
+                |it: &(u32, _)| result.unresolved_positions.binary_search(&it.0).is_err();
+            ids = (0..).zip(ids).filter(is_resolved).map(|(_, id)| id).collect();
+            hits.extend(result.stored);
+            loss = loss.or(error);
+        }
+        let (resolved_ids, records) = (ids, FamilyRecords::new(hits.iter().map(|hit| &hit.1)));
         let (mut states, mut legacy_indices) = (Vec::new(), Vec::new());
         for (index, settlement @ Settlement { parent, .. }) in settlements {
             if resolved_ids.binary_search(parent).is_err() {
@@ -118,35 +127,6 @@ impl ParentSearch<'_> {
         }
         Ok(settled_state.or(ParentState::from_record(parent)?))
     }
-}
-
-pub(super) struct Families {
-    /// The parents that need no wider scope, sorted.
-    pub resolved_ids: Vec<PaymentId>,
-    pub hits: Vec<(u32, StoredOperation)>,
-    /// The error of a lost archive object.
-    pub loss: Option<StorageError>,
-}
-
-/// Finds the record and the last commit of each parent in `ids`.
-pub(super) fn find_families(
-    store: &ShardStore,
-    scope: LookupScope,
-    mut ids: Vec<PaymentId>,
-    blocks: &RangeInclusive<BlockNumber>,
-) -> Result<Families, StorageError> {
-    ids.sort_unstable();
-    ids.dedup();
-    let (mut hits, mut loss) = (Vec::new(), None);
-    for target in [LookupTarget::Record, LookupTarget::LastCommit] {
-        let lookup = Lookup { ids: &ids, target };
-        let (result, error) = scope.find_operations(store, lookup, blocks.clone())?;
-        let is_resolved = |it: &(u32, _)| result.unresolved_positions.binary_search(&it.0).is_err();
-        ids = (0..).zip(ids).filter(is_resolved).map(|(_, id)| id).collect();
-        hits.extend(result.stored);
-        loss = loss.or(error);
-    }
-    Ok(Families { resolved_ids: ids, hits, loss })
 }
 
 pub(crate) fn may_have_legacy_settlements(

@@ -154,19 +154,15 @@ impl Replies {
     pub fn append_parts(
         &mut self,
         mut parts: Vec<BatchPart>,
-        (append_block, max_checked_block): (BlockNumber, BlockNumber),
-        mut append_entry: impl FnMut(Bytes, BlockNumber, &[BatchPart]) -> EntryId,
+        append_block: BlockNumber,
+        mut append_entry: impl FnMut(Bytes) -> EntryId,
     ) {
-        // A sibling must not search all history again for a part that it has confirmed.
-        let get_key =
-            |part: &BatchPart| (part.checked_block, part.confirmed_block > BlockNumber(0));
-        parts.sort_by_key(get_key);
+        parts.sort_by_key(|part| part.checked_block);
         while let Some(first) = parts.first() {
             let checked_block = first.checked_block.expect("an appended part is checked");
-            let checked_block = checked_block.min(max_checked_block);
             let (mut batches, mut byte_count, mut cost) = (Vec::with_capacity(parts.len()), 0, 0);
             for part in &parts {
-                if byte_count >= TARGET_ENTRY_BYTES || get_key(part) != get_key(first) {
+                if byte_count >= TARGET_ENTRY_BYTES || part.checked_block != Some(checked_block) {
                     break;
                 }
                 byte_count += part.bytes.len();
@@ -180,7 +176,7 @@ impl Replies {
                 false => parts.drain(..part_count).collect(),
             };
             self.appended.insert(
-                append_entry(payload.into(), checked_block, &parts),
+                append_entry(payload.into()),
                 AppendedEntry {
                     parts,
                     append_block,
@@ -216,11 +212,6 @@ impl Replies {
             }
         }
         parts
-    }
-
-    /// Returns the parts of an entry that its block will skip.
-    pub fn take_retracted_parts(&mut self, id: EntryId, context: &mut Context) -> Vec<BatchPart> {
-        count_skip(self.appended.remove(&id).map(|entry| entry.parts).unwrap_or_default(), context)
     }
 
     /// Implements `PlantedBug::UncutBatchCountsAsCommitted`.
@@ -300,7 +291,11 @@ impl Replies {
                 }
             }
         }
-        count_skip(skipped_parts, context)
+        skipped_parts.iter_mut().for_each(|part| part.skip_count += 1);
+        let rejected_parts = skipped_parts.extract_if(.., |part| part.skip_count > MAX_SKIP_COUNT);
+        let addresses = rejected_parts.map(|part| part.address);
+        context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
+        skipped_parts
     }
 
     fn answer_resolved(
@@ -329,13 +324,4 @@ impl Replies {
             context.outgoing.send_response(address, Response::Resolved { outcomes });
         }
     }
-}
-
-/// Rejects the skipped `parts` that have reached `MAX_SKIP_COUNT`, and returns the others.
-fn count_skip(mut parts: Vec<BatchPart>, context: &mut Context) -> Vec<BatchPart> {
-    parts.iter_mut().for_each(|part| part.skip_count += 1);
-    let rejected_parts = parts.extract_if(.., |part| part.skip_count > MAX_SKIP_COUNT);
-    let addresses = rejected_parts.map(|part| part.address);
-    context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
-    parts
 }

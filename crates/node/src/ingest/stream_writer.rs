@@ -56,35 +56,18 @@ impl StreamWriter {
         }
     }
 
-    pub fn get_stream(&self) -> StreamId {
-        self.stream
-    }
-
-    pub fn get_next_position(&self) -> u64 {
-        self.certified_position + self.uncertified.len() as u64 + 1
-    }
-
     pub fn get_epoch(&self) -> ShardEpoch {
         self.stream.epoch
     }
 
     /// Returns the last position that the next cut may take and the stream's hash there, or zeros.
-    pub fn get_cuttable_prefix(
-        &self,
-        max_bytes: usize,
-        can_end_cut: impl Fn(u64) -> bool,
-    ) -> (u64, u64) {
-        let (mut prefix, mut total_bytes) = ((0, 0), 0);
-        for entry in &self.uncut {
+    pub fn get_cuttable_prefix(&self, max_bytes: usize) -> (u64, u64) {
+        let mut total_bytes = 0;
+        let entries = self.uncut.iter().take_while(|entry| {
             total_bytes += entry.byte_count;
-            if can_end_cut(entry.position) {
-                prefix = (entry.position, entry.hash);
-                if total_bytes >= max_bytes {
-                    break;
-                }
-            }
-        }
-        prefix
+            total_bytes - entry.byte_count < max_bytes
+        });
+        entries.last().map_or((0, 0), |entry| (entry.position, entry.hash))
     }
 
     /// Returns about how many cuts of `max_bytes` the entries that no cut has taken will fill.
@@ -118,7 +101,7 @@ impl StreamWriter {
         log: &mut ShardLog,
         context: &mut Context,
     ) -> EntryId {
-        let position = self.get_next_position();
+        let position = self.certified_position + self.uncertified.len() as u64 + 1;
         let previous_hash = self.last_hash;
         let id = EntryId { stream: self.stream, position };
         let entry = StreamEntry { id, previous_hash, batches };

@@ -70,10 +70,6 @@ impl EntrySource {
         self.batches.get_byte_count()
     }
 
-    pub fn get_bytes_in_memory(&self) -> Option<&Bytes> {
-        self.batches.get_bytes_in_memory()
-    }
-
     /// Returns `None` if the entry has none, or if it has left memory.
     pub fn find_checked_block(&self) -> Option<BlockNumber> {
         EntryPayload::decode(self.batches.get_bytes_in_memory()?).ok()?.checked_block

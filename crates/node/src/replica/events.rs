@@ -13,7 +13,6 @@ use super::cross_check::report_duplicates;
 use super::membership::list_siblings;
 use super::open_shard::OpenShard;
 use super::shard::{CheckpointExtent, QueuedBlock, Shard, ShardError, StepResult};
-use super::sibling_checks::CheckResult;
 use super::snapshot::SnapshotResult;
 use super::{PendingQuery, Phase, Replica};
 use crate::NodeError;
@@ -34,7 +33,6 @@ pub(crate) enum ReplicaEvent {
     Started(BlockNumber, Result<Option<(Box<QueuedBlock>, Outbox)>, ShardError>),
     DeferredDemandsComputed(BlockNumber, Outbox),
     IdsChecked(Box<IdCheckResult>),
-    ChecksRepeated(Vec<CheckResult>),
     /// The earlier records of IDs that this block decided.
     CrossChecked(BlockNumber, Result<Vec<(u32, StoredOperation)>, StorageError>),
     /// The blocks that were applied before any error.
@@ -149,7 +147,6 @@ impl Replica {
             (ReplicaEvent::IdsChecked(mut result), phase) => {
                 let error = result.error.take();
                 let legacy_reads = std::mem::take(&mut result.legacy_reads);
-                self.streams.confirmations.divert_slow_parts(&mut result, context);
                 self.streams.intake.handle_check_result(*result, context);
                 if !matches!(phase, Phase::Open(_)) {
                     self.streams.reject_all(context);
@@ -161,10 +158,6 @@ impl Replica {
                     return Err(error.into());
                 }
                 return Ok(Some(ReplicaOutput::LegacyReads(legacy_reads)));
-            }
-            (ReplicaEvent::ChecksRepeated(results), Phase::Open(open)) => {
-                let finished_block = open.execution.get_finished_block();
-                self.sibling_checks.handle_results((self.id, finished_block), results, context)?
             }
             (ReplicaEvent::CrossChecked(block, result), _) => {
                 report_duplicates(self.id, block, &result?, context)

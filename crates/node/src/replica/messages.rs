@@ -1,6 +1,6 @@
 //! Passes each message from a sibling to the role that it addresses, if the replica's phase has it.
 
-use mergeledger_protocol::peer::{BlockRequest, CheckVerdict, ReplicaMessage, StreamEntry};
+use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_types::{BlockNumber, NodeId};
 
 use super::{Phase, Replica, can_report};
@@ -24,23 +24,6 @@ impl Replica {
             (ReplicaMessage::Acknowledge { epoch, position }, _) => {
                 self.streams.writer.record_vote(from, epoch, position, context);
                 self.pings.record_response(from, self.id, context);
-            }
-            (ReplicaMessage::RepeatCheck(request), Phase::Open(open))
-                if !open.has_complete_index =>
-            {
-                let (verdict, finished_block) =
-                    (CheckVerdict::IndexIsIncomplete, open.execution.get_finished_block());
-                let message =
-                    ReplicaMessage::CheckRepeated { id: request.id, verdict, finished_block };
-                context.outgoing.send_to_sibling(from, self.id, message);
-            }
-            (ReplicaMessage::RepeatCheck(request), Phase::Open(_)) => {
-                self.sibling_checks.queue_request(from, request, context.now)
-            }
-            (ReplicaMessage::CheckRepeated { id, verdict, finished_block }, _) => {
-                self.streams.confirmations.record_finished_block(from, finished_block);
-                let parts = self.streams.confirmations.handle_verdict(from, id, verdict, context);
-                self.streams.intake.queue_parts(parts);
             }
             (ReplicaMessage::Ping, _) if can_log_entries => self.pings.queue_ping(from, context),
             (ReplicaMessage::Pong, _) => self.pings.record_response(from, self.id, context),
@@ -98,7 +81,6 @@ impl Replica {
                     own_digest,
                     context,
                 );
-                self.streams.confirmations.record_finished_block(from, block);
                 self.log_leases.record_digest(context.now, from, block);
                 self.release_verified_results(context);
             }

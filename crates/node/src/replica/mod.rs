@@ -29,7 +29,6 @@ mod readiness;
 mod repair;
 mod service;
 mod shard;
-mod sibling_checks;
 mod sibling_digests;
 mod sibling_requests;
 mod snapshot;
@@ -58,7 +57,6 @@ use self::service::{PendingWork, ServiceMonitor};
 use self::shard::CheckpointExtent;
 pub use self::shard::RarePaths;
 pub(crate) use self::shard::{CutSource, Shard, ShardError, StepResult};
-use self::sibling_checks::SiblingChecks;
 use self::sibling_requests::SiblingRequests;
 use self::snapshot::SnapshotTransfer;
 use self::streams::Streams;
@@ -86,7 +84,6 @@ pub(crate) struct Replica {
     pings: Pings,
     service: ServiceMonitor,
     sibling_requests: SiblingRequests,
-    sibling_checks: SiblingChecks,
     log_leases: LogLeases,
     digest_poll: DigestPoll,
     /// While the replica joins, the one that it replaces has verified the archive through this block.
@@ -139,7 +136,6 @@ impl Replica {
             pings: Pings::default(),
             service: ServiceMonitor::default(),
             sibling_requests: SiblingRequests::default(),
-            sibling_checks: SiblingChecks::default(),
             log_leases: LogLeases::default(),
             digest_poll: DigestPoll::default(),
             handover_block: BlockNumber(0),
@@ -158,7 +154,7 @@ impl Replica {
             open.catch_up.record_cuts(&update.cuts, open.execution.get_next_block(), context);
         }
         self.streams.update_epoch(context);
-        self.streams.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
+        self.streams.writer.mark_cut(update.cut_positions.get(&self.id).copied().unwrap_or(0));
         self.membership.update_placement(self.id, context);
         self.record_watermark(context);
         self.release_verified_results(context);
@@ -287,8 +283,6 @@ impl Replica {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.streams.writer.retransmit_entries(context);
-        self.streams.advance_confirmations(self.get_verified_block(), &mut self.log, context);
-        self.sibling_checks.expire_requests(context);
         self.streams.intake.expire_archive_parts(context);
         self.repair_checkpoint(context);
         self.release_verified_results(context);
@@ -365,7 +359,8 @@ impl Replica {
         let is_joining = context.feed.config.get_placement(self.id).joining == Some(context.node)
             && self.has_complete_index()
             && self.is_handover_complete();
-        let (certified_position, certified_hash) = self.streams.get_cuttable_prefix(context);
+        let (certified_position, certified_hash) =
+            self.streams.writer.get_cuttable_prefix(context.limits.max_cut_bytes);
         let (shard, epoch) = (self.id, self.streams.writer.get_epoch());
         (is_joining || self.can_vote()).then(|| ReplicaReport {
             shard,
@@ -395,7 +390,6 @@ impl Replica {
             .writer
             .find_uncertified_block()
             .into_iter()
-            .chain(self.streams.confirmations.find_unconfirmed_block())
             .chain(self.pings.get_pending_block())
             .min()
     }
@@ -517,7 +511,6 @@ impl Replica {
 
     pub fn is_stream_certified(&self) -> bool {
         self.streams.writer.is_certified()
-            && self.streams.confirmations.find_unconfirmed_block().is_none()
     }
 
     /// Has no effect on a replica that has reached the watermark.
@@ -585,7 +578,6 @@ impl Replica {
         }
         self.streams.reject_all(context);
         self.sibling_requests = SiblingRequests::default();
-        self.sibling_checks = SiblingChecks::default();
         self.membership.require_current_block(context);
     }
 }

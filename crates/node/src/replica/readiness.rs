@@ -5,7 +5,6 @@
 use super::duty::Duty;
 use super::{Phase, Replica};
 use crate::context::Context;
-use crate::ingest::LookupScope;
 use crate::lane::Lane;
 
 #[derive(Clone, Copy, Default)]
@@ -48,13 +47,6 @@ impl Replica {
         readiness.add_lane_if(Lane::Recovery, is_behind);
         readiness.add_lane_if(Lane::IdCheck, intake.is_checking_in_memory());
         readiness.add_lane_if(Lane::ColdIdCheck, intake.has_cold_parts());
-        for (lane, scope) in [
-            (Lane::SiblingIdCheck, LookupScope::Memory),
-            (Lane::ColdIdCheck, LookupScope::Disk),
-            (Lane::ArchiveRead, LookupScope::Archive),
-        ] {
-            readiness.add_lane_if(lane, self.sibling_checks.has_work(scope));
-        }
         readiness.add_lane_if(Lane::Query, open.queries.has_ready_query(finished_block));
         readiness.add_lane_if(
             Lane::HistoryQuery,

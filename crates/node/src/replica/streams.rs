@@ -14,8 +14,8 @@ use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId, ShardId};
 use crate::completed_block::CompletedBlock;
 use crate::context::Context;
 use crate::ingest::{
-    AgreedDecisions, Confirmations, Intake, Replies, SiblingDecisions, StreamWriter,
-    accept_all_decisions, send_decisions,
+    AgreedDecisions, Intake, Replies, SiblingDecisions, StreamWriter, accept_all_decisions,
+    send_decisions,
 };
 use crate::log::ShardLog;
 #[cfg(feature = "planted-bugs")]
@@ -25,7 +25,6 @@ pub(super) struct Streams {
     shard: ShardId,
     pub intake: Intake,
     pub writer: StreamWriter,
-    pub confirmations: Confirmations,
     pub replies: Replies,
     sibling_decisions: SiblingDecisions,
     /// This replica's, of the finished blocks that are not verified, in order.
@@ -47,7 +46,6 @@ impl Streams {
         Self {
             shard,
             intake,
-            confirmations: Confirmations::new(writer.get_stream()),
             writer,
             replies,
             sibling_decisions,
@@ -64,7 +62,6 @@ impl Streams {
         let epoch = get_current_epoch(self.shard, context);
         if epoch != self.writer.get_epoch() {
             self.writer = create_writer(self.shard, context);
-            self.confirmations.replace_stream(self.writer.get_stream());
             #[cfg(feature = "planted-bugs")]
             if is_planted(PlantedBug::UncutBatchCountsAsCommitted) {
                 self.replies.answer_uncut_parts(context);
@@ -109,46 +106,12 @@ impl Streams {
             }
             part
         }));
-        let max_checked_block = self.confirmations.get_max_checked_block(verified_block, context);
-        let blocks = (context.feed.last_block, max_checked_block);
-        self.replies.append_parts(parts, blocks, |batches, checked_block, parts| {
+        self.replies.append_parts(parts, context.feed.last_block, |batches| {
             let id = self.writer.append_entry(batches, log, context);
-            self.confirmations.confirm_entry((id.position, checked_block), parts, context);
             self.unacknowledged.insert(id);
             id
         });
         self.intake.has_checked_parts(oldest_block)
-    }
-
-    /// Repeats overdue requests for a confirmation, and retracts the entries that get none.
-    pub fn advance_confirmations(
-        &mut self,
-        verified_block: BlockNumber,
-        log: &mut ShardLog,
-        context: &mut Context,
-    ) {
-        let stream = self.writer.get_stream();
-        for position in
-            self.confirmations.handle_tick(self.writer.get_certified_position(), context)
-        {
-            let distance = self.writer.get_next_position() - position;
-            let payload = EntryPayload::encode_retraction(verified_block, distance);
-            let id = self.writer.append_entry(payload.into(), log, context);
-            self.unacknowledged.insert(id);
-            let parts = self.replies.take_retracted_parts(EntryId { stream, position }, context);
-            self.confirmations.record_retraction(position, id.position, parts, context);
-        }
-    }
-
-    /// See [`StreamWriter::get_cuttable_prefix`].
-    pub fn get_cuttable_prefix(&self, context: &Context) -> (u64, u64) {
-        let can_end_cut = |position| self.confirmations.can_end_cut(position);
-        self.writer.get_cuttable_prefix(context.limits.max_cut_bytes, can_end_cut)
-    }
-
-    pub fn mark_cut(&mut self, cut_position: u64) {
-        self.writer.mark_cut(cut_position);
-        self.confirmations.mark_cut(cut_position);
     }
 
     /// A stream without a reachable majority is stalled, and so says nothing about queues.
@@ -276,8 +239,7 @@ impl Streams {
 
     /// Ends every request, for a replica that may skip blocks or leave the shard.
     pub fn reject_all(&mut self, context: &mut Context) {
-        let parts = self.intake.take_all_parts().chain(self.confirmations.take_all_parts());
-        let addresses = parts.map(|part| part.address);
+        let addresses = self.intake.take_all_parts().map(|part| part.address);
         let addresses = addresses.chain(self.replies.take_all_addresses());
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
         self.held_decisions.clear();

@@ -118,25 +118,6 @@ impl Replica {
         Some(ReplicaTask { nonblocking_bytes, ..task })
     }
 
-    pub fn create_sibling_check_task(
-        &mut self,
-        scope: LookupScope,
-        context: &Context,
-    ) -> Option<ReplicaTask> {
-        let Phase::Open(open) = &self.phase else { return None };
-        if !open.has_matched() || !open.has_complete_index {
-            return None;
-        }
-        let (checks, block) = (&mut self.sibling_checks, open.execution.get_finished_block());
-        if scope != LookupScope::Memory {
-            let work = checks.create_read_work(&open.shard, scope)?;
-            return Some(self.create_task(work));
-        }
-        let (work, byte_count) =
-            checks.create_memory_work(&open.shard, block, &self.log, context)?;
-        Some(ReplicaTask { nonblocking_bytes: Some(byte_count), ..self.create_task(work) })
-    }
-
     pub fn create_entry_task(&mut self, context: &Context) -> Option<ReplicaTask> {
         let work = self.sibling_requests.create_entry_work(context)?;
         Some(self.create_task(work))

@@ -5,13 +5,9 @@ use std::time::Duration;
 
 use mergeledger_client::SubmitResult;
 use mergeledger_node::Lane;
-use mergeledger_node::planted_bugs::{PlantedBug, plant_bug, remove_bug};
-use mergeledger_simulator::{
-    Action, Call, ClusterParameters, Miscomputation, NORMAL_LATENCY, NodeAction,
-};
-use mergeledger_types::{
-    NodeId, Operation, Outcome, PaymentId, RefusalReason, Settlement, SettlementAction,
-};
+use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_simulator::{Action, Call, ClusterParameters, NORMAL_LATENCY, NodeAction};
+use mergeledger_types::{NodeId, Operation, Outcome, PaymentId, RefusalReason};
 
 use crate::ledger::both_settings::run_custom_scenario;
 use crate::ledger::{
@@ -192,87 +188,5 @@ fn cross_check_counts_the_ids_that_a_faulty_check_let_execute_twice() {
             ledger.cluster.run_for(Duration::from_millis(200));
         }
         ledger.apply_to_all_nodes(NodeAction::Kill);
-    });
-}
-
-/// Returns a client that reaches only the writer, whose searches of history then have `bug`.
-fn plant_bug_in_writer(ledger: &mut Ledger, bug: PlantedBug) -> usize {
-    ledger.run_load(Duration::from_secs(3));
-    ledger.cluster.wait_for_all_calls();
-    for node in [NodeId(2), NodeId(3)] {
-        ledger.cluster.apply_to_node(node, NodeAction::SetReachableByClients(false));
-    }
-    // The simulator lets only a node with a known fault exit.
-    for fault in [Some(Miscomputation::Amount), None] {
-        ledger.cluster.apply_to_node(WRITER, NodeAction::Miscompute(fault));
-    }
-    plant_bug(bug);
-    ledger.add_client(0, Duration::from_secs(30))
-}
-
-/// listed-1, and independent-2, whose foreign files make a replica miss IDs too.
-#[test]
-fn writer_that_misses_an_old_id_exits_and_pays_nothing() {
-    run_custom_scenario(create_parameters, |ledger| {
-        let payment = ledger.create_payment();
-        let expected = ledger.commit_operation(&payment);
-        let client = plant_bug_in_writer(ledger, PlantedBug::WriterMissesIds);
-        let call = ledger.cluster.start_call(client, Call::Submit(vec![payment]));
-        ledger
-            .cluster
-            .wait_until("the writer exits", Duration::from_secs(5), |it| it.has_diverged(WRITER));
-        remove_bug();
-        ledger.cluster.apply_to_node(WRITER, NodeAction::EmptyDisk);
-        ledger.cluster.heal_faults();
-        assert_eq!(ledger.cluster.wait_for_call(call).results[&0].get_outcome(), Some(expected));
-        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 1);
-    });
-}
-
-/// listed-1
-#[test]
-fn writer_that_misses_a_refund_does_not_refund_again() {
-    run_custom_scenario(create_parameters, |ledger| {
-        let payment = ledger.create_payment();
-        let [first_refund, second_refund] = [1, 2].map(|key| {
-            Settlement::new(payment.id, PaymentId(key), SettlementAction::create_refund(None))
-                .into_operation()
-        });
-        ledger.commit_operation(&payment);
-        ledger.commit_operation(&first_refund);
-        let client = plant_bug_in_writer(ledger, PlantedBug::WriterMissesSettlements);
-        let call = ledger.cluster.start_call(client, Call::Submit(vec![second_refund]));
-        ledger.cluster.run_for(Duration::from_secs(3));
-        remove_bug();
-        ledger.cluster.heal_faults();
-        let result = ledger.cluster.wait_for_call(call).results[&0].clone();
-        assert_eq!(ledger.read_balance(0), OPENING_BALANCE, "the second refund got {result:?}");
-    });
-}
-
-/// The writer needs no read for the repeat, whereas its siblings wait for their disks.
-#[test]
-fn entry_that_no_sibling_can_confirm_is_retracted_and_delays_no_later_one() {
-    run_custom_scenario(create_parameters, |ledger| {
-        let payment = ledger.create_payment();
-        let expected = ledger.commit_operation(&payment);
-        let client = plant_bug_in_writer(ledger, PlantedBug::WriterMissesIds);
-        ledger.apply_to_all_nodes(NodeAction::SetLaneDelay(
-            Lane::ColdIdCheck,
-            Duration::from_secs(3600),
-        ));
-        let call = ledger.cluster.start_call(client, Call::Submit(vec![payment]));
-        ledger.cluster.run_for(NORMAL_LATENCY);
-        let (first_call, later_payment) =
-            (ledger.cluster.get_calls().len(), create_newer_payment(ledger));
-        ledger.cluster.start_call(client, Call::Submit(vec![later_payment]));
-        ledger.cluster.run_for(NORMAL_LATENCY);
-        let [repeat, later] = [call, first_call].map(|it| &ledger.cluster.get_calls()[it].results);
-        assert!(repeat.is_empty() && later.len() == 1, "{repeat:?}, {later:?}");
-        remove_bug();
-        ledger.cluster.apply_to_node(WRITER, NodeAction::Kill);
-        ledger.cluster.heal_faults();
-        assert_eq!(ledger.cluster.wait_for_call(call).results[&0].get_outcome(), Some(expected));
-        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 2);
     });
 }

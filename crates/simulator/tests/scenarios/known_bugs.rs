@@ -14,22 +14,18 @@ fn known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops() {
     check_latency_of_many_callers(4.0);
 }
 
-/// listed-1. A single row has no sibling that could repeat the search.
+/// listed-1. Only the replica that accepts the repeat runs the faulty search.
 #[test]
-#[should_panic(expected = "the only replica's wrong search has paid an ID twice")]
-fn known_bug_wrong_search_of_the_only_replica_pays_no_id_twice() {
-    let ledger = &mut Ledger::new(ClusterParameters::new(1, 1, 1, 0), 0);
+#[should_panic(expected = "one replica's wrong search has paid an ID twice")]
+fn known_bug_wrong_search_of_the_accepting_replica_pays_no_id_twice() {
+    let ledger = &mut Ledger::new(ClusterParameters::new(3, 3, 1, 0), 0);
     let payment = ledger.create_payment();
     ledger.commit_operation(&payment);
     ledger.cluster.run_for(TIMEOUT);
-    plant_bug(PlantedBug::WriterMissesIds);
+    plant_bug(PlantedBug::DuplicateCheckSkipsHistory);
     ledger.cluster.run_call(ledger.client, Call::Submit(vec![payment]));
     let balance = ledger.read_balance(0);
-    assert_eq!(
-        balance,
-        OPENING_BALANCE - 1,
-        "the only replica's wrong search has paid an ID twice"
-    );
+    assert_eq!(balance, OPENING_BALANCE - 1, "one replica's wrong search has paid an ID twice");
 }
 
 /// listed-2

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_executor::BlockInput;
-use mergeledger_protocol::DecodeError;
 use mergeledger_protocol::batch::{decode_batches_with, decode_stored_batches};
 use mergeledger_protocol::cut::{Cut, StreamRange};
 use mergeledger_protocol::entry::EntryPayload;
@@ -47,8 +46,6 @@ pub(super) struct DecodedEntries {
     has_expiry_trigger: bool,
     /// Of each entry.
     checked_blocks: Vec<Option<BlockNumber>>,
-    /// The indices of the entries that a later one retracts.
-    retracted_indices: Vec<usize>,
 }
 
 /// Indices of a block's operations, by the first block that their writer has not searched.
@@ -111,7 +108,7 @@ impl CutSource {
 
 impl DecodedEntries {
     /// Returns the indices whose check ends before `last_stored_block`, and those that are skipped
-    /// because it ends before `oldest_block` or their entry is retracted.
+    /// because it ends before `oldest_block`.
     pub(super) fn classify_indices(
         &self,
         oldest_block: BlockNumber,
@@ -126,9 +123,6 @@ impl DecodedEntries {
             let checked_block =
                 checked_block.map(|block| inject_checked_block(block, oldest_block));
             match checked_block {
-                _ if self.retracted_indices.contains(&entry_index) => {
-                    skipped_indices.extend(indices)
-                }
                 Some(block) if block < oldest_block => skipped_indices.extend(indices),
                 Some(block) if block >= last_stored_block => {}
                 _ => unchecked
@@ -168,7 +162,7 @@ pub(super) fn decode_entries(
     let (total_bytes, mut entry_end) =
         (entries.iter().map(EntrySource::get_byte_count).sum(), 0usize);
     let (mut entry_offsets, mut checked_blocks) = (Vec::new(), Vec::new());
-    let (mut has_expiry_trigger, mut retracted_indices) = (false, Vec::new());
+    let mut has_expiry_trigger = false;
     for entry in entries {
         entry_end += entry.get_byte_count();
         let entry = entry.load_entry(log_reader)?;
@@ -176,15 +170,6 @@ pub(super) fn decode_entries(
             operations.reserve_remainder(entry_end.saturating_sub(unread_bytes), total_bytes)
         };
         let payload = EntryPayload::decode(&entry.batches)?;
-        if let Some(distance) = payload.retracted_distance {
-            let range = ranges.iter().find(|range| range.stream == entry.id.stream);
-            if range.is_none_or(|range| distance > entry.id.position - range.first_position) {
-                return Err(
-                    DecodeError::Malformed("a retraction names an entry of another block").into()
-                );
-            }
-            retracted_indices.push(entry_offsets.len() - distance as usize);
-        }
         entry_offsets.push(operations.len() as u32);
         checked_blocks.push(payload.checked_block);
         has_expiry_trigger |= payload.batches.is_empty();
@@ -198,6 +183,5 @@ pub(super) fn decode_entries(
         layout: BlockLayout { ranges, entry_offsets },
         has_expiry_trigger,
         checked_blocks,
-        retracted_indices,
     })
 }
