@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use axum::body::HttpBody;
 use axum::extract::Request;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use mergeledger_types::{Action, Actions, AuthenticationHook, Denial, Scope};
@@ -104,14 +104,13 @@ pub(crate) fn reserve_token_wait(
     tokens: Option<&TokenCache>,
     request: &Request,
 ) -> Result<MemoryPermit, Problem> {
-    /// Further unread bytes of a connection count against the limit of the server on buffers.
-    const MAX_UNREAD_BODY_BYTES: usize = 1 << 20;
+    // An HTTP/2 connection buffers its receive window of 16 MiB, and an HTTP/1 connection one read.
+    let max_unread_bytes = if request.version() == Version::HTTP_2 { 16 << 20 } else { 1 << 20 };
     let headers = request.headers();
     let token_budget = tokens.and_then(|tokens| tokens.find_token_budget(&hash_token(headers)?));
     let header_bytes: usize = headers.iter().map(|it| it.0.as_str().len() + it.1.len()).sum();
-    let byte_count = header_bytes
-        + count_uri_bytes(request.uri())
-        + count_body_bytes(request, MAX_UNREAD_BODY_BYTES);
+    let byte_count =
+        header_bytes + count_uri_bytes(request.uri()) + count_body_bytes(request, max_unread_bytes);
     token_budget.unwrap_or_else(|| budgets.get_anonymous_budget()).admit_wait(byte_count)
 }
 
@@ -163,4 +162,20 @@ fn check_method(scope: &Scope, is_read: bool) -> Result<(), Problem> {
 
 pub(crate) fn create_denial_problem(subject: &str, denial: Denial) -> Problem {
     Problem::new(StatusCode::FORBIDDEN, denial.get_code(), format!("{subject} {denial}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+
+    use super::*;
+
+    /// parsers-1. The server closes connections whose buffers exceed 128 MiB in total.
+    #[test]
+    fn waiting_uploads_are_rejected_before_their_connections_are_evicted() {
+        let (budgets, body) = (BodyBudgets::default(), Body::from(vec![0; 12 << 20]));
+        let request = Request::builder().version(Version::HTTP_2).body(body).unwrap();
+        let reserve_wait = || reserve_token_wait(&budgets, None, &request).ok();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(reserve_wait)).len(), 9);
+    }
 }

@@ -77,6 +77,9 @@ struct ClassLimit {
     max_cost: Option<u64>,
     had_queue: bool,
     increase_count: u64,
+    /// Of the largest admitted request, less 1% per period. A lower `max_cost` would not restrain that
+    /// request's token, but reject the tokens that have less pending.
+    max_request_cost: u64,
     period: PeriodCounts,
 }
 
@@ -204,11 +207,13 @@ impl Controller {
 impl ClassLimit {
     /// A request of any `cost` fits while its token is below the limit.
     fn admit_cost(&mut self, token_cost: u64, cost: u64) -> bool {
-        let is_admitted = self.max_cost.is_none_or(|max_cost| token_cost < max_cost);
+        let is_admitted =
+            self.max_cost.is_none_or(|max_cost| token_cost < max_cost.max(self.max_request_cost));
         let period = &mut self.period;
         period.peak_cost = period.peak_cost.max(token_cost);
         if is_admitted {
             period.admitted_cost += cost;
+            self.max_request_cost = self.max_request_cost.max(cost);
         } else {
             period.rejection_count += 1;
             period.rejected_cost += cost;
@@ -218,6 +223,7 @@ impl ClassLimit {
 
     fn finish_period(&mut self, has_queue: bool, has_progress: bool) {
         let PeriodCounts { peak_cost, .. } = std::mem::take(&mut self.period);
+        self.max_request_cost -= self.max_request_cost / 100;
         let had_queue = std::mem::replace(&mut self.had_queue, has_queue);
         self.increase_count = if has_queue { 0 } else { self.increase_count + 1 };
         if !has_queue {
@@ -289,6 +295,20 @@ mod tests {
             let max_cost = limits[0].or(limits[1]).unwrap();
             assert!((20_000..30_000).contains(&max_cost), "{costs:?}: {max_cost}");
         }
+    }
+
+    /// parsers-2
+    #[test]
+    fn large_batches_do_not_limit_a_token_with_less_pending_than_one_of_them() {
+        let (mut limit, batch_cost) = (ClassLimit::default(), 15_000);
+        for period in 0..200 {
+            if period % 20 == 0 {
+                assert!(limit.admit_cost(0, batch_cost));
+            }
+            assert!(limit.admit_cost(3000, 1), "period {period}");
+            limit.finish_period(true, true);
+        }
+        assert!(!limit.admit_cost(batch_cost, batch_cost));
     }
 
     #[test]

@@ -55,7 +55,11 @@ impl TokenLease {
         if !self.was_last_fetch_slow.load(Ordering::Relaxed) {
             return false;
         }
-        let confirmation = self.confirmations.wait_for_result(Instant::now() - TOKEN_LEASE);
+        let arrival_time = Instant::now();
+        let confirmation = async {
+            self.confirmations.wait_for_result(arrival_time - TOKEN_LEASE).await
+                || self.confirmations.wait_for_result(arrival_time).await
+        };
         timeout(TOKEN_LEASE, confirmation).await == Ok(true)
     }
 
@@ -126,6 +130,8 @@ mod tests {
             has_quorum.set(false);
             tokio::time::sleep(TOKEN_LEASE).await;
             assert!(!lease.confirm_config().await);
+            has_quorum.set(true);
+            assert!(lease.confirm_config().await);
         };
         tokio::select! {
             () = lease.serve_confirmations(read_config) => unreachable!(),
