@@ -217,6 +217,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [listed-3](bug-listed-3-cluster-without-its-archive-ignores-seal.md),
 [listed-4](bug-listed-4-restore-from-a-copy-fences-nothing.md),
 [migration-7](bug-migration-7-lagging-replica-halts-upgrade.md),
+[parsers-1](bug-parsers-1-halt-closes-http2-uploads.md),
 [readers-5](bug-readers-5-unconfirmed-import.md),
 [runbooks-1](bug-runbooks-1-edited-settlement-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
@@ -465,6 +466,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [parents-1](bug-parents-1-hidden-refusals-make-lists-unreadable.md),
 [parents-2](bug-parents-2-command-on-fast-node-extends-expiry.md),
 [parents-4](bug-parents-4-excessive-capture-waits-for-the-archive.md),
+[parsers-2](bug-parsers-2-bulk-token-causes-429-for-another.md),
 [portals-1](bug-portals-1-truncated-body-is-called-invalid.md),
 [portals-2](bug-portals-2-corrupt-schema-stops-indexer.md),
 [portals-3](bug-portals-3-backoff-delays-indexer-failover.md),

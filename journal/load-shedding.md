@@ -35,6 +35,20 @@ The first three were decided by reasoning. The limit replaced the shedder of rea
 | 250,000 single payments/s | Nothing committed in 17 consecutive seconds, 5.9 GB, and another token's payment took 37 s | 31,000 to 67,000/s, 209 MiB, and 0.85 s. 429 had a p99 of at most 0.27 s. |
 | 1.2M payments/s in batches of 100 | 0 to 849,000 per second, a p99 of up to 7 s, and 4.6 s for 429 | 260,000 to 630,000 from the third second on, a p99 of up to 1.2 s, and 0.5 s for 429 |
 
+`bench` then offered twice the capacity for 60 s, to three nodes on one core, at a load average of 140 to 240. **The target of 90% in every 10 s was missed.**
+The capacity is from a run of 15 s: a closed loop for `contended`, and a rate near saturation for `national`. The nodes saw a `MemTotal` of 4 GiB, but had no enforced limit.
+
+| Workload and port | Capacity | Offered | Thousands per second, by 10 s | Highest peak memory |
+| --- | --- | --- | --- | --- |
+| `national`, gateway | About 85,000 | 160,000 | 101, 97, 67, 102, 88, 67 | 1,369 MiB; the gateway 407 |
+| `national`, nodes | About 29,000 | 70,000 | 29, 25, 26, 18, 20, 24 | 816 MiB |
+| `contended`, gateway | 161,000 | 340,000 | 214, 170, 95, 154, 117, 67 | 1,373 MiB; the gateway 756 |
+| `contended`, nodes | 98,000 | 200,000 | 74, 110, 101, 67, 60, 27 | 1,440 MiB |
+
+No run had a violation, and no process exited. After each backlog, 20 consecutive writes took at most 0.25 s. The time to a 429 was not measured in these runs.
+`national` counts outcomes, and `contended` the answered batches, as 300 payments each. From 30 s on, its generator abandons requests at their deadline, and their commits are not counted.
+The nodes' core was saturated throughout. How much of the miss is due to the machine's other load is unknown.
+
 ## What stands in the way
 
 A rejected single request takes about 3 µs, and a served one about 10. At twice the capacity, rejecting the excess therefore leaves 57% of the capacity. 90% would need a rejection below 1 µs.

@@ -238,3 +238,5 @@ It read every hunk that removes or changes a line of a test, a harness or the si
 | The case `endless block` of `invalid_frame_ends_the_connection` | Sends 16 MiB instead of 64 KiB, because closing the connection at that size was the bug reports-31. | As strict for memory: no more is buffered. New tests require 431 below the new bound. |
 | `random_wallet_blocks_of_rules_5_have_the_released_effects` | Its hold scenarios ran under the newest rules, and now under rules 5. | As strict: the same hash. Not yet reviewed. |
 | The history checker, the executor's reference and the import planner's serial ledger | Expect the order of refusals of rules 6 (scopes-17). The simulator passes the rules of a restored ledger's inherited blocks. | As strict. A history without its rules version may have either order. Not yet reviewed. |
+| `long_turn_sheds_only_the_busy_token_until_its_end`, `busy_thread_with_short_turns_sheds_nothing` | Deleted with the shedder of reads. `only_a_lasting_queue_limits_a_busy_token` and two system tests of capacity-1 cover its replacement. | Weaker in one respect: no unit test drives the timer probe. Not yet reviewed. |
+| `second_check_needs_only_a_config_read_after_a_slow_fetch` | The read runs in a shared task. | As strict: a failure confirms nothing, and the next check recovers at once. It also requires a confirmation to expire. |
