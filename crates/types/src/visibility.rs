@@ -133,6 +133,10 @@ impl Scope {
                 outcome.get_refusal().and(Some(cancelled)),
             ));
         };
+        // The IDs collide, so the result is a conflict, and the stored state is of another payment.
+        if settlement.parent != stored.parent {
+            return Ok(outcome);
+        }
         let state = stored.parent_state.as_ref().ok_or(RefusalReason::PaymentNotFound)?;
         // A caller that may make the stored request has the right to its outcome, and to a conflict.
         let denial = self.find_denial(state, stored).and(self.find_denial(state, settlement));
