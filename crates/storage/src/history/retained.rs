@@ -45,8 +45,9 @@ pub(super) struct RetainedBlocks {
     block_bytes: usize,
     /// `None` without blocks. Then every hit counts as old, so that the next flush is already retained.
     last_old_block: Option<BlockNumber>,
-    /// Since the last flush.
+    /// Since the last flush: the hits in old blocks, and those in the other retained ones.
     old_hit_count: AtomicUsize,
+    newer_hit_count: AtomicUsize,
     /// The flushed IDs that earlier old hits still pay for.
     credit_id_count: usize,
 }
@@ -64,8 +65,13 @@ impl RetainedBlocks {
         let hit_count = self.old_hit_count.load(Ordering::Relaxed);
         let credit_id_count = (self.credit_id_count + hit_count * MAX_FLUSHED_IDS_PER_OLD_HIT)
             .checked_sub(flushed_id_count);
+        let newer_hit_count = self.newer_hit_count.load(Ordering::Relaxed);
         let max_id_count = match credit_id_count {
             Some(_) => self.id_count + flushed_id_count,
+            // An evicted block never returns, so only the old ones go while lookups need the others.
+            None if newer_hit_count * MAX_FLUSHED_IDS_PER_OLD_HIT >= flushed_id_count => {
+                self.id_count + flushed_id_count - self.count_old_ids().min(2 * flushed_id_count)
+            }
             None => self.id_count.saturating_sub(flushed_id_count),
         };
         let mut next = Self::default();
@@ -87,11 +93,14 @@ impl RetainedBlocks {
 
     /// Records the blocks in which a lookup has found IDs, wherever they are stored.
     pub fn record_hits(&self, blocks: impl Iterator<Item = BlockNumber>) {
-        let hit_count =
-            blocks.filter(|&block| self.last_old_block.is_none_or(|last| block <= last)).count();
-        if hit_count > 0 {
-            self.old_hit_count.fetch_add(hit_count, Ordering::Relaxed);
+        let (mut old_count, mut newer_count) = (0, 0);
+        for block in blocks {
+            let is_old = self.last_old_block.is_none_or(|last| block <= last);
+            old_count += usize::from(is_old);
+            newer_count += usize::from(!is_old && block <= self.last_block);
         }
+        self.old_hit_count.fetch_add(old_count, Ordering::Relaxed);
+        self.newer_hit_count.fetch_add(newer_count, Ordering::Relaxed);
     }
 
     /// Returns a range of which it has every non-empty block.
@@ -137,6 +146,11 @@ impl RetainedBlocks {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.block_bytes + self.tables.iter().map(BlockTable::get_memory_bytes).sum::<usize>()
+    }
+
+    fn count_old_ids(&self) -> usize {
+        let old_blocks = self.blocks.iter().take_while(|it| Some(it.0) <= self.last_old_block);
+        old_blocks.map(|it| it.1.header.operation_count as usize).sum()
     }
 
     fn push_block(&mut self, block: &MemoryBlock, table_id_count: usize) {
@@ -212,6 +226,16 @@ mod tests {
             retained.find_range().unwrap().first.0
         }));
         assert_eq!(first_blocks, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 3]);
+    }
+
+    #[test]
+    fn block_that_lookups_need_outlasts_the_earlier_ones() {
+        let mut retained = retain_blocks(4, |number| PaymentId(number.into()));
+        for number in 5..30 {
+            retained.record_hits([BlockNumber(4)].into_iter());
+            retained = flush_block(&retained, number, PaymentId(number.into()));
+        }
+        assert_eq!(retained.find_range().map(|range| range.first), Some(BlockNumber(4)));
     }
 
     #[test]
