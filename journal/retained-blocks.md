@@ -75,3 +75,12 @@ A retained hit is three times its limit, and its profile is flat: the window's c
 | One query per node instead of one per shard | 144,000 queries per second at any rate, with 12 clients. At about 2 µs each, that is 2% at 1.25M writes/s. |
 | Encoding a block's history after its last step | About 3 of that step's 20 ms. Lookups and the ID check would have to wait for it instead. |
 | Reusing the logged batches as history | A lookup would read a whole batch, and need an index from IDs to rows. The executor also completes each settlement's record. |
+
+## Evictions that came too early
+
+An evicted block never returns, so its lookups read the files for as long as they reach it. A profile after 15 s of `national` had a fifth of the search's time there. The rule had two such cases, each of which now has a test:
+
+- **The start of the lookups.** The oldest quarter of a short list preceded them and had no hits, so one flush evicted the whole list. While newer retained blocks have hits, a flush now evicts only old ones.
+- **A flush without hits since the previous one,** as in a backlog. Surplus hits now pay for later flushes, of up to an eighth of the retained IDs.
+
+The blocks may also take three quarters of the spare index memory instead of half. None of the three was measured on nodes.
