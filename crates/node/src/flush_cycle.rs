@@ -33,6 +33,7 @@ pub(crate) fn flush_due_batches(
         let inputs = PeriodInputs {
             cluster_load,
             block_time: Duration::from_micros(context.feed.find_block_time_micros().unwrap_or(0)),
+            has_append_window: context.outgoing.links.append_window.is_active(context.now),
             memory_ratio: context.history_backlog.get_admission_ratio(),
         };
         requests.credits.start_period(context.now, inputs);

@@ -10,11 +10,13 @@ use super::window::{Window, WindowInputs};
 /// The target for the time from a submit deadline to the outcomes, in control periods. It keeps a
 /// block queued behind the executing one, also where short stalls are frequent.
 const TARGET_DELAY: f64 = 3.0;
-/// Replaces it for a credential whose excess would delay another.
+/// Replaces it for a credential whose excess would delay another, and is the target for the time to
+/// the certification. The sequencer shares the disks with the entries, and a longer queue there would
+/// cost it its leader.
 const SHORT_TARGET_DELAY: f64 = 0.5;
-/// The target for the time to the certification. With less, saturated links are idle between blocks.
-/// With more, batches miss their blocks, and a queue on the disks costs the sequencer its leader.
-const CERTIFICATION_TARGET_DELAY: f64 = 1.0;
+/// The certification's target while an append window keeps its queue in the intake. With less, saturated
+/// links are idle between blocks.
+const INTAKE_TARGET_DELAY: f64 = 1.0;
 
 /// What the node has admitted and not finished.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +35,7 @@ pub(crate) struct PeriodInputs {
     pub block_time: Duration,
     /// The fraction of the credit that the node's memory allows.
     pub memory_ratio: f64,
+    pub has_append_window: bool,
 }
 
 pub(super) struct Admission {
@@ -113,10 +116,12 @@ impl Admission {
     }
 
     pub fn start_period(&mut self, now: MonotonicTime, inputs: PeriodInputs, has_backlog: bool) {
-        let PeriodInputs { cluster_load, block_time, memory_ratio } = inputs;
+        let PeriodInputs { cluster_load, block_time, memory_ratio, has_append_window } = inputs;
+        let certification_delay =
+            if has_append_window { INTAKE_TARGET_DELAY } else { SHORT_TARGET_DELAY };
         self.previous_period_cost = self.window.get_period_cost();
         let certification_inputs = WindowInputs {
-            min_target_delay: CERTIFICATION_TARGET_DELAY,
+            min_target_delay: certification_delay,
             max_rate: f64::INFINITY,
             min_rate: 0.0,
             period_number: block_time.div_duration_f64(self.period) as u64,
@@ -134,7 +139,7 @@ impl Admission {
         let state = self.window.start_period(now, window_inputs);
         let certification_credit = tracing::trace_span!("certification")
             .in_scope(|| self.certification_window.start_period(now, certification_inputs))
-            .compute_credit(CERTIFICATION_TARGET_DELAY, CERTIFICATION_TARGET_DELAY);
+            .compute_credit(certification_delay, certification_delay);
         [self.available_cost, self.short_delay_cost] =
             [TARGET_DELAY, SHORT_TARGET_DELAY].map(|delay| {
                 (state.compute_credit(delay, TARGET_DELAY).min(certification_credit) * memory_ratio)

@@ -312,8 +312,11 @@ mod tests {
 
     fn start_period(credits: &mut Credits, now: MonotonicTime, unfinished_cost: u64) {
         credits.record_progress(now, || UnfinishedCost { total: unfinished_cost, uncertified: 0 });
-        let (cluster_load, block_time) = Default::default();
-        credits.start_period(now, PeriodInputs { cluster_load, block_time, memory_ratio: 1.0 });
+        let (cluster_load, block_time, has_append_window) = Default::default();
+        credits.start_period(
+            now,
+            PeriodInputs { cluster_load, block_time, memory_ratio: 1.0, has_append_window },
+        );
     }
 
     fn create_principal(name: &str) -> Principal {

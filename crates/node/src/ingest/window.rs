@@ -13,6 +13,8 @@ use mergeledger_types::MonotonicTime;
 /// The target delay is at least this multiple of the base delay. A probe halves the load, so a
 /// base delay that includes a queue falls with each probe.
 const BASE_DELAY_FACTOR: f64 = 1.5;
+/// A shorter delay is no queue, because a busy event loop alone causes it. In periods.
+const MIN_QUEUE_DELAY: f64 = 0.5;
 /// The shortest interval over which a rate is measured, in periods.
 const RATE_PERIOD_COUNT: f64 = 2.5;
 /// The weight of a new measurement of the rate while a queue stands.
@@ -241,7 +243,7 @@ impl Window {
     }
 
     fn has_queue(&self) -> bool {
-        self.last_delay > self.target_delay / 2.0
+        self.last_delay > MIN_QUEUE_DELAY.max(self.target_delay / 2.0)
     }
 
     /// Without a queue, or without a backlog, the finish rate is only a lower bound of the capacity.

@@ -1,9 +1,9 @@
-//! Links that are slower than the nodes' cores, under the load model.
+//! Links that are slower than the nodes' cores, or long, under the load model.
 
 use std::time::Duration;
 
 use mergeledger_simulator::{
-    Action, CallerOptions, LoadSimulation, NORMAL_LATENCY, NodeAction, PaymentMix,
+    Action, CallerOptions, LoadParameters, LoadSimulation, NORMAL_LATENCY, NodeAction, PaymentMix,
 };
 use mergeledger_types::NodeId;
 
@@ -102,4 +102,33 @@ fn saturated_links_with_a_queue_in_the_network_keep_their_capacity() {
     let report = simulation.run_step(Duration::from_secs(15)).callers[0];
     assert!(report.committed_rate >= BASE_RATE, "{report}");
     assert!(report.max_commit_gap <= Duration::from_secs(1), "{report}");
+}
+
+/// Nodes 1 and 5 are in different rows and share no shard, so the rounds cross rows after their fault.
+fn check_rate_with_distant_rounds(inject_fault: fn(&mut LoadSimulation, NodeId), min_ratio: f64) {
+    const RATE: f64 = 300_000.0;
+    let parameters =
+        LoadParameters { contended_rate: RATE, ..create_parameters(2, 40.0, DEFAULT_INTERVAL) };
+    let mut simulation = LoadSimulation::new(&parameters, 0);
+    simulation.cluster.set_round_trips([[0, 35, 35], [35, 0, 35], [35, 35, 0]]);
+    simulation.add_caller(&CallerOptions::new(PaymentMix::Contended, RATE));
+    simulation.run_step(Duration::from_secs(8));
+    [1, 5].into_iter().for_each(|node| inject_fault(&mut simulation, NodeId(node)));
+    let report = simulation.run_step(Duration::from_secs(30)).callers[0];
+    assert!(report.decided_rate >= min_ratio * RATE, "{report}");
+}
+
+/// production-1
+#[test]
+fn round_trips_beside_two_failed_nodes_do_not_lower_the_rate() {
+    check_rate_with_distant_rounds(
+        |simulation, node| simulation.cluster.apply_to_node(node, NodeAction::CutPower),
+        0.95,
+    );
+}
+
+/// capacity-2
+#[test]
+fn round_trips_beside_two_slow_nodes_do_not_lower_the_rate() {
+    check_rate_with_distant_rounds(|simulation, node| simulation.set_slowdown(node, 3.0), 0.8);
 }
