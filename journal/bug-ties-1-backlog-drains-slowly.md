@@ -1,6 +1,6 @@
 # ties-1: After a burst on slow links, the backlog can drain slowly
 
-Status: open again
+Status: fixed
 
 **Found by** the developer `ties`, a model, in the load model. It was not run on real processes. **Promise:** F17.
 
@@ -47,6 +47,9 @@ The test allows 3%, so any change of timing can still fail a seed whose backlog 
 
 **Tests.** `congestion_of_rounds_ends_after_a_burst` and `congestion_of_rounds_ends_after_a_burst_in_every_seed` fail without the fix.
 
-**Open again after 0.5.0.** The test of eight seeds failed before [the one controller](one-controller.md), at a p99 of 515 ms, and fails with it, at up to 6.9 s. It is an expected failure, with its bounds unchanged.
+**Open again after 0.5.0.** The test of eight seeds failed before [the one controller](one-controller.md), at a p99 of 515 ms, and fails with it, at up to 6.9 s. It became an expected failure.
 The links are idle between blocks while the certification's window limits the entries. A target of one period there passed more seeds, but let a queue in the network stop the sequencer for 2.15 s.
-Seed 0, which had a test of its own, passed only by chance, and failed with 6.8 s after unrelated changes. It joined the expected failure. `congestion_of_rounds_ends_within_a_minute_after_a_burst` keeps its other bounds.
+Seed 0, which had a test of its own, passed only by chance, and failed with 6.8 s after unrelated changes.
+
+**Third fix.** With [the append window](append-window.md), the queue waits in the intake, so the certification's target can be one period. The links then carried 545,000 to 607,000/s in the seeds 0 to 2,
+against 496,000 to 573,000/s with half a period. Both tests are back in their form of 0.5.0. The margin is about a tenth of the rate.

@@ -20,9 +20,9 @@ rate, a minimum delay, and probes that drain the queue. Unlike BBR, the window a
 | Rule | Without it |
 | --- | --- |
 | The target is 3 periods, or 1.5 times the base delay. | With 2, links that rounds saturate were idle between blocks. |
-| The rate is measured between the ends of cohorts, and falls at once only if all were late. | A stall would count as a low capacity. |
+| The rate is measured between the times at which cost finishes, and falls at once only if all were late. | A stall would count as a low capacity. |
 | Until then, a late window uses what the last period finished. | A sudden loss of bandwidth stopped commits for 3.9 s instead of 2.2 s. |
-| A second window with a target of 0.5 covers the uncertified cost. | The first sees nothing finish without a leader: a gap of 4.4 s. |
+| A second window with a target of 0.5 covers the uncertified cost. Beside an [append window](append-window.md), its target is 1. | The first sees nothing finish without a leader: a gap of 4.4 s. |
 | A node's rate is at least the mean of all nodes' admissions. | Not measured alone. All nodes see one queue, so nothing else makes their shares converge. |
 | A limited credential beside an unlimited one has a target of 0.5. | The steady caller's p99 would be that of the queue, about 0.8 s. Not run. |
 | A probe halves the credit for one round trip. All nodes start it at the same block time. | A latency above the target lowers the rate to nothing. |
@@ -64,9 +64,7 @@ slowly growing queue raises without bound.
 
 ## Open
 
-- Saturated links still carry under half of their capacity on twelve nodes. Clients that change nodes each bring an initial credit, which there is several periods of cost.
-- [ties-1](bug-ties-1-backlog-drains-slowly.md) and [window-1](bug-window-1-overload-onset-causes-resends.md) are expected failures. The former also failed just before this design. A certification target of one period passed more of its seeds, and
-  lengthened the gap of `queue_in_the_network_does_not_stop_the_sequencer` to 2.15 s.
+- Under a long overload with distant rows, the slowest row falls behind and is substituted. Nodes then differ in their base delays, and some starve. See [capacity-2](bug-capacity-2-slow-nodes-lower-admission.md).
 - Flow control has 42 constants instead of 80. Six are the window's, and 14 pace frames. Charging a frame's cost to the credit could replace most of those.
 - `test_commit_rate_recovers_after_repeated_stalls` is still intermittent on a machine with a load average of 100 to 280. Four of six runs failed, at 28 to 54% of the offered rate.
   Four runs of a copy that samples each thread had 105 to 139%, with a busy core throughout. No failing run has a trace.
