@@ -69,7 +69,10 @@ pub fn derive_outcomes(
 ) -> BlockOutcomes {
     let (dispositions, queue_length) = (&decisions.dispositions, queue.ages.len() as Position);
     // A deferred settlement keeps its state, so these precede the next queue.
-    for (position, state) in &decisions.settlements.parent_states {
+    let parent_states = &decisions.settlements.parent_states;
+    for (index, (position, state)) in parent_states.iter().enumerate() {
+        let worklist = Worklist { queue: &queue, input: &operations };
+        worklist.prefetch_later_bodies(index, |it| parent_states.get(it).map(|entry| entry.0));
         set_parent_state((&mut queue, &mut operations), *position, state.clone());
     }
     let parent_changes = &decisions.settlements.parent_changes;
@@ -83,7 +86,9 @@ pub fn derive_outcomes(
     let first_input_entry = dispositions.partition_point(|entry| entry.0 < queue_length);
 
     let mut decided = DecidedBlock::new(block, decisions.timestamp_micros, operations);
-    decided.actual_legs.reserve(decisions.settlements.hold_changes.len());
+    decided
+        .actual_legs
+        .reserve(parent_states.len() + parent_changes.len() + parent_changes.len() / 4);
     let mut removed_indices = Vec::new();
     for &(position, disposition) in &dispositions[first_input_entry..] {
         let index = (position - queue_length) as usize;

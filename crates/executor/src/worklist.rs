@@ -1,9 +1,10 @@
 //! The operations that a shard considers in one block, in priority order.
 
-use mergeledger_types::{Body, BodyView, OperationRow, OperationTable, Outcome, Refusal};
+use mergeledger_types::prefetch::select_prefetch_indices;
+use mergeledger_types::{Body, BodyView, OperationRow, OperationTable, Outcome, Refusal, RowKind};
 use serde::{Deserialize, Serialize};
 
-use crate::table::{prefetch_lines, prefetch_value};
+use crate::table::prefetch_lines;
 
 /// An index into the deferred queue followed by the block's input.
 pub type Position = u32;
@@ -97,13 +98,16 @@ impl<'a> Worklist<'a> {
         index: usize,
         get_position: impl Fn(usize) -> Option<Position>,
     ) {
-        const DISTANCE: usize = 6;
-        let find_item = |distance| Some(self.get_item(get_position(index + distance)?));
-        let find_body = |distance| find_item(distance)?.get_other_body();
-        find_item(3 * DISTANCE).into_iter().for_each(|item| prefetch_value(item.row));
-        find_body(2 * DISTANCE).into_iter().for_each(prefetch_lines);
-        if let Some(Body::Settlement(settlement)) = find_body(DISTANCE) {
-            prefetch_lines(&**settlement);
+        const DISTANCE: usize = 16;
+        let list_items = |distance| {
+            let positions =
+                select_prefetch_indices(index, distance, usize::MAX).map_while(&get_position);
+            positions.map(|position| self.get_item(position))
+        };
+        list_items(2 * DISTANCE).for_each(|item| prefetch_lines(item.row));
+        list_items(DISTANCE).filter_map(WorkItem::get_other_body).for_each(prefetch_lines);
+        for item in list_items(0).filter(|item| item.row.get_kind() == RowKind::Settlement) {
+            item.get_body().get_settlement().into_iter().for_each(prefetch_lines);
         }
     }
 

@@ -52,6 +52,8 @@ enum RowContent {
     Other {
         body_index: u32,
         kind: RowKind,
+        /// That of a settlement, and otherwise 0.
+        parent: PaymentId,
     },
 }
 
@@ -83,6 +85,15 @@ impl OperationRow {
             RowContent::Transfer { .. } => RowKind::Transfer,
             RowContent::Other { kind, .. } => kind,
         }
+    }
+
+    /// Returns the parent of a settlement, and `None` for any other operation.
+    #[inline(always)]
+    pub fn find_parent(&self) -> Option<PaymentId> {
+        let RowContent::Other { kind: RowKind::Settlement, parent, .. } = self.content else {
+            return None;
+        };
+        Some(parent)
     }
 
     /// Returns the leg of a plain transfer, and `None` for any other operation.
@@ -337,13 +348,14 @@ impl OperationTable {
     pub fn push_other_body(&mut self, id: PaymentId, body: Body) {
         assert!(!matches!(body, Body::Transfer { .. }), "the body of operation {id} is a transfer");
         let body_index = u32::try_from(self.bodies.len()).expect("fewer than 2^32 bodies");
-        let kind = match body {
-            Body::Hold(_) => RowKind::Hold,
-            Body::Settlement(_) => RowKind::Settlement,
-            _ => RowKind::Other,
+        let (kind, parent) = match &body {
+            Body::Hold(_) => (RowKind::Hold, PaymentId(0)),
+            Body::Settlement(settlement) => (RowKind::Settlement, settlement.parent),
+            _ => (RowKind::Other, PaymentId(0)),
         };
         self.bodies.push(body);
-        self.rows.push(OperationRow { id, content: RowContent::Other { body_index, kind } });
+        self.rows
+            .push(OperationRow { id, content: RowContent::Other { body_index, kind, parent } });
     }
 
     #[inline]

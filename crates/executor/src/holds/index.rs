@@ -31,11 +31,12 @@ impl Bucket {
     /// Returns a bit for each entry whose bits of `mask` are `value`. It compiles to SIMD instructions.
     #[inline(always)]
     fn match_entries(&self, mask: u32, value: u32) -> u32 {
-        let mut bits = 0;
+        // It clears bits, because LLVM vectorizes only a part of the loop that sets them.
+        let mut other_bits = u32::MAX;
         for (position, entry) in self.0.iter().enumerate() {
-            bits |= if entry & mask == value { 1 << position } else { 0 };
+            other_bits &= if entry & mask == value { !(1 << position) } else { u32::MAX };
         }
-        bits
+        !other_bits
     }
 }
 

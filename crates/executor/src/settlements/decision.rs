@@ -9,6 +9,7 @@ use crate::MAX_AGE;
 use crate::combiner::CombinedDemands;
 use crate::holds::{HoldChange, OpenHold};
 use crate::release::held_changes::HoldRelease;
+use crate::sort::sort_by_radix;
 use crate::worklist::{Disposition, Position, Worklist, find_disposition};
 
 /// The results of the operations that the grants do not decide.
@@ -82,12 +83,20 @@ impl SettlementPlan {
             };
             results.dispositions.push((position, disposition));
         }
+        let mut other_dispositions = std::mem::take(&mut results.dispositions);
         for mut family in std::mem::take(&mut self.families) {
+            for index in family.members.clone() {
+                worklist.prefetch_later_bodies(index, |it| Some(self.members.get(it)?.position));
+            }
             self.decide_family(&mut family, worklist, exclusions, results);
             let change = family.open_hold.and_then(|hold| compute_hold_change(hold, &family.state));
             self.effects.hold_changes.extend(change);
         }
-        self.effects.parent_states.sort_unstable_by_key(|entry| entry.0);
+        // The block merges sorted runs of dispositions, and families are in the order of their parents.
+        sort_by_radix(&mut results.dispositions, worklist.get_length(), |entry| entry.0);
+        other_dispositions.append(&mut results.dispositions);
+        results.dispositions = other_dispositions;
+        self.effects.parent_states.sort_by_cached_key(|entry| entry.0);
         for &(OpenHold { remainder, placed_at_micros, .. }, void_link) in &self.expiries {
             results
                 .hold_releases
@@ -106,6 +115,7 @@ impl SettlementPlan {
         let Self { prepared_changes, effects, free_hold_count, .. } = self;
         results.dispositions.reserve(prepared_changes.len() + self.members.len());
         effects.parent_changes.reserve(prepared_changes.len());
+        effects.parent_states.reserve(self.members.len());
         let (mut prepared_changes, mut change_count) = (prepared_changes.iter(), 0);
         effects.hold_changes.retain(|change| {
             let Some(&PreparedChange { position, amount, released_amount, void_link }) =

@@ -150,9 +150,9 @@ impl SettlementPlan {
         plan.effects.hold_changes.reserve(positions.len() + positions.len() / 8);
         let mut deltas =
             LinkList::new(TYPICAL_LINK_COUNT * positions.len(), positions.len(), input.options);
-        let parents = Vec::from_iter(positions.iter().filter_map(|&position| {
-            Some(worklist.get_item(position).get_body().get_settlement()?.parent)
-        }));
+        let parents = Vec::from_iter(
+            positions.iter().filter_map(|&position| worklist.get_item(position).row.find_parent()),
+        );
         let sole_flags = mark_unique_ids(&parents, input.options.seed);
         let (mut settlement_count, mut settlements) = (0, Vec::new());
         for (index, &position) in positions.iter().enumerate() {
@@ -164,10 +164,11 @@ impl SettlementPlan {
                 holds.prefetch_later_holds(settlement_count, |it| parents.get(it).copied());
                 let (parent, is_sole) = (parents[settlement_count], sole_flags[settlement_count]);
                 settlement_count += 1;
-                let is_preparable =
-                    |it: &OpenHold| is_sole && timestamp_micros < it.expires_at_micros;
-                let Some(hold) = holds.find_hold(parent).filter(is_preparable) else {
-                    settlements.push((parent, position));
+                let hold = holds.find_hold(parent);
+                let Some(hold) =
+                    hold.filter(|it| is_sole && timestamp_micros < it.expires_at_micros)
+                else {
+                    settlements.push((parent, position, hold.is_some()));
                     continue;
                 };
                 plan.admit_sole_settlement(input, position, hold, &mut deltas)
@@ -176,15 +177,18 @@ impl SettlementPlan {
         }
         plan.has_waiting_payment = free_hold_count > 0 && !plan.waiting_placements.is_empty();
         settlements.sort_unstable();
+        plan.members.reserve(settlements.len());
+        plan.families.reserve(settlements.len());
+        let (mut settlement_indices, mut positions) = (0.., Vec::new());
         for family in settlements.chunk_by(|left, right| left.0 == right.0) {
-            let positions = family.iter().map(|entry| entry.1);
-            plan.admit_family(
-                input,
-                holds.find_hold(family[0].0),
-                positions,
-                &mut deltas,
-                dispositions,
-            );
+            positions.clear();
+            for (entry, index) in family.iter().zip(&mut settlement_indices) {
+                worklist.prefetch_later_bodies(index, |it| Some(settlements.get(it)?.1));
+                positions.push(entry.1);
+            }
+            let (parent, _, is_open) = family[0];
+            let open_hold = is_open.then(|| holds.find_hold(parent)).flatten();
+            plan.admit_family(input, open_hold, &mut positions, &mut deltas, dispositions);
         }
         let max_expiry_count = (MAX_BLOCK_EXPIRY_COUNT / input.options.shard_count.to_usize())
             .max(MIN_SHARD_EXPIRY_LIMIT);
@@ -250,12 +254,11 @@ impl SettlementPlan {
         &mut self,
         input @ PlanInput { worklist, timestamp_micros, actors, .. }: PlanInput,
         open_hold: Option<OpenHold>,
-        positions: impl Iterator<Item = Position>,
+        positions: &mut Vec<Position>,
         deltas: &mut LinkList,
         dispositions: &mut Vec<(Position, Disposition)>,
     ) {
         let mut state = open_hold.map(|hold| input.compute_hold_state(hold));
-        let mut positions = Vec::from_iter(positions);
         if open_hold.is_none() {
             positions.retain(|&position| {
                 match input.find_closed_parent_state(position) {
@@ -271,7 +274,7 @@ impl SettlementPlan {
         let Some(state) = state else { return };
         let (mut reservations, first_member) =
             (Reservations::new(&state, timestamp_micros), self.members.len());
-        for position in positions {
+        for &mut position in positions {
             let settlement = get_settlement(worklist, position);
             let permission = find_scope(actors, worklist, position).map_or(Ok(()), |scope| {
                 scope.plan_settlement(&state, settlement, timestamp_micros).map(drop)
