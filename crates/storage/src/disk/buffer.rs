@@ -1,5 +1,7 @@
 //! Page-aligned buffers, as direct I/O requires them.
 
+use bytes::Bytes;
+
 use super::{Disk, FileWriter, PAGE_BYTES, WriteMode};
 use crate::StorageError;
 
@@ -86,6 +88,12 @@ impl SequentialWriter {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::append_bytes`]. A cache may keep the allocation of `bytes`.
+    pub fn append_shared_bytes(&mut self, bytes: &Bytes) -> Result<(), StorageError> {
+        self.writer.share_bytes(self.get_offset(), bytes);
+        self.append_bytes(bytes)
     }
 
     /// Makes the content durable, but not the file's name. Returns the file's length.

@@ -72,6 +72,8 @@ pub trait Disk: Send + Sync {
 pub trait FileWriter: Send {
     /// `offset`, and the address and length of `pages`, must be multiples of [`PAGE_BYTES`].
     fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()>;
+    /// States that the next writes put `bytes` at `offset`, so that a cache can keep them without a copy.
+    fn share_bytes(&mut self, _offset: u64, _bytes: &Bytes) {}
     /// Discards the bytes after `length`.
     fn truncate_file(&mut self, length: u64) -> io::Result<()>;
     fn sync_data(&mut self) -> Result<(), StorageError>;

@@ -16,6 +16,10 @@ use crate::{StorageError, atomic_file::TEMPORARY_SUFFIX};
 
 /// A write above this share of the capacity is not kept, so that it cannot evict all others.
 const MAX_WRITE_SHARE: usize = 8;
+/// Shorter ranges are copied with their neighbors, which bounds the number of slices.
+const MIN_SHARED_BYTES: usize = 16 << 10;
+/// The allocator rounds up to 64 KiB after adding a header, so a copy of 256 KiB would take 320.
+const MAX_COPY_BYTES: usize = 252 << 10;
 
 /// Keeps a copy of the bytes that a writer of a selected file wrote sequentially, once it has synced
 /// and closed the file.
@@ -58,6 +62,8 @@ struct CopyingWriter {
     name: NameHash,
     /// `None` once the writes cannot be kept.
     content: Option<FileContent>,
+    /// The offset and the bytes of each shared range that is not yet written, ascending.
+    shared_ranges: VecDeque<(usize, Bytes)>,
     is_synced: bool,
     max_copy_bytes: usize,
     files: Arc<Mutex<RecentFiles>>,
@@ -98,6 +104,7 @@ impl Disk for RecentFileCache {
             writer,
             name: NameHash::new(name),
             content: is_kept.then(FileContent::default),
+            shared_ranges: VecDeque::new(),
             is_synced: false,
             max_copy_bytes: self.files.lock().capacity_bytes / MAX_WRITE_SHARE,
             files: Arc::clone(&self.files),
@@ -259,11 +266,35 @@ impl FileWriter for CopyingWriter {
             (range.is_empty() || range.end == offset)
                 && range.len() + pages.len() <= self.max_copy_bytes
         });
-        if let Some(content) = &mut self.content {
-            // The heap reuses the pages of evicted copies. A mapping would fault new ones.
-            content.0.push((offset, Bytes::copy_from_slice(pages)));
+        let Some(content) = &mut self.content else {
+            self.shared_ranges.clear();
+            return Ok(());
+        };
+        let (mut start, end) = (offset, offset + pages.len());
+        while start < end {
+            let bytes = match self.shared_ranges.front_mut() {
+                Some((shared_start, bytes)) if *shared_start == start => {
+                    *shared_start += bytes.len().min(end - start);
+                    bytes.split_to(*shared_start - start)
+                }
+                next_range => {
+                    let copy_end = next_range.map_or(end, |range| range.0.min(end));
+                    let length = (copy_end - start).min(MAX_COPY_BYTES);
+                    // The heap reuses the pages of evicted copies. A mapping would fault new ones.
+                    Bytes::copy_from_slice(&pages[start - offset..][..length])
+                }
+            };
+            self.shared_ranges.pop_front_if(|range| range.1.is_empty());
+            start += bytes.len();
+            content.0.push((start - bytes.len(), bytes));
         }
         Ok(())
+    }
+
+    fn share_bytes(&mut self, offset: u64, bytes: &Bytes) {
+        if self.content.is_some() && bytes.len() >= MIN_SHARED_BYTES {
+            self.shared_ranges.push_back((offset as usize, bytes.clone()));
+        }
     }
 
     fn truncate_file(&mut self, length: u64) -> io::Result<()> {
@@ -316,6 +347,25 @@ mod tests {
         for name in ["0", "9"] {
             assert!(read_atomic_file(&cache, name).is_err(), "file {name} was read from memory");
         }
+    }
+
+    #[test]
+    fn shared_bytes_are_kept_without_a_copy() {
+        let cache = RecentFileCache::new(Arc::new(MemoryDisk::new(1)), 64 << 20, |_| true);
+        let expected = Bytes::from_iter((0..1_000_000_u32).map(|index| (index % 251) as u8));
+        let mut writer = SequentialWriter::create(&cache, "file").unwrap();
+        let offsets = [0, 100, 20_000, 300_000, 300_007, 524_288, 1_000_000];
+        for &[start, end] in offsets.array_windows() {
+            writer.append_shared_bytes(&expected.slice(start..end)).unwrap();
+        }
+        writer.finish().unwrap();
+        assert_eq!(cache.find_cached_bytes("file", 0..1_000_000), Some(expected.clone()));
+        let is_shared = |offset: usize| {
+            let bytes = cache.find_cached_bytes("file", offset as u64..offset as u64 + 1).unwrap();
+            bytes.as_ptr() == expected[offset..].as_ptr()
+        };
+        let actual = [99, 100, 299_999, 300_000, 300_007, 999_999].map(is_shared);
+        assert_eq!(actual, [false, true, true, false, true, true]);
     }
 
     #[test]

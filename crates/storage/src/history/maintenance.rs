@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mergeledger_types::BlockNumber;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::block::{MemoryBlock, OPERATION_BYTES};
+use super::block::{EncodedBlock, MemoryBlock, OPERATION_BYTES};
 use super::files::{BlockRange, FileKind, ShardFiles};
 use super::index::{Merge, Run, choose_merge_inputs, create_run};
 use super::index_rebuild::{IndexRebuild, find_rebuildable_run};
@@ -114,6 +115,24 @@ fn grow_segment(
     }
 }
 
+/// Returns copies of `blocks` whose bodies share one allocation, which the recent-file cache and the
+/// retained blocks then keep. The allocator adds up to 40% to the size of a single body.
+fn join_bodies(blocks: &[Arc<MemoryBlock>]) -> Vec<Arc<MemoryBlock>> {
+    let bodies = Vec::from_iter(blocks.iter().map(|block| &block.encoded.body[..]));
+    let mut bytes = Bytes::from(bodies.concat());
+    let copy_block = |block: &Arc<MemoryBlock>| {
+        let MemoryBlock { encoded, outliers, outlier_filter, outlier_range } = &**block;
+        let body = bytes.split_to(encoded.body.len());
+        Arc::new(MemoryBlock {
+            encoded: EncodedBlock { header: encoded.header.clone(), body },
+            outliers: outliers.clone(),
+            outlier_filter: outlier_filter.clone(),
+            outlier_range: *outlier_range,
+        })
+    };
+    blocks.iter().map(copy_block).collect()
+}
+
 fn collect_outliers(blocks: &[Arc<MemoryBlock>]) -> Vec<IndexEntry> {
     Vec::from_iter(blocks.iter().map(|block| &block.outliers[..])).concat()
 }
@@ -191,11 +210,17 @@ impl Maintenance {
         remove_retired_segments(files, state)?;
         let Some(step) = plan_flush(files, &state.lock(), watermark) else { return Ok(false) };
         // The blocks of an attached segment need not be in memory.
-        let is_retainable = !matches!(step, FlushStep::AttachSegment(_));
         let get_blocks = |last| state.lock().view.get_memory_blocks_through(last).to_vec();
+        let blocks = match step {
+            FlushStep::AppendParts(_, range) | FlushStep::WriteSegment(range) => {
+                Some(join_bodies(&get_blocks(range.last)))
+            }
+            FlushStep::AttachSegment(_) => None,
+        };
+        let written_blocks = blocks.as_deref().unwrap_or_default();
         let (segment, run) = match step {
             FlushStep::AppendParts(segment, range) => {
-                match grow_segment(files, segment, range, &get_blocks(range.last)) {
+                match grow_segment(files, segment, range, written_blocks) {
                     // The next step starts a new segment.
                     Err(error @ StorageError::Corrupt { .. }) => {
                         files.record_corruption(&error);
@@ -205,14 +230,13 @@ impl Maintenance {
                 }
             }
             FlushStep::WriteSegment(range) => {
-                let blocks = get_blocks(range.last);
-                let segment = Segment::create(files, range, &blocks)?;
+                let segment = Segment::create(files, range, written_blocks)?;
                 // If the disk has no space for the run, the next step starts from here.
                 let mut state = state.lock();
                 state.detached_segments.pop_if(|replaced| replaced.blocks == range);
                 state.detached_segments.push(segment);
                 drop(state);
-                (segment, index_outliers(files, range, collect_outliers(&blocks))?)
+                (segment, index_outliers(files, range, collect_outliers(written_blocks))?)
             }
             FlushStep::AttachSegment(segment) => {
                 let outliers = segment.read_outliers(files, segment.blocks)?;
@@ -224,9 +248,8 @@ impl Maintenance {
         if files.options.recent_file_bytes > 0 {
             let range = BlockRange { first: view.segments.get_last_block() + 1, ..segment.blocks };
             segment.preload_filters(files, range).ok();
-            if is_retainable {
+            if let Some(blocks) = &blocks {
                 let max_bytes = files.index_memory.compute_retention_bytes(&view.runs);
-                let blocks = view.get_memory_blocks_through(range.last);
                 retained = view.retained.add_flush(range, blocks, max_bytes);
             }
         }

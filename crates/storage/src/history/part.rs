@@ -107,7 +107,7 @@ fn write_encoded_blocks<'a>(
 ) -> Result<BlockDirectory, StorageError> {
     let write_block = |block: &EncodedBlock| {
         let body_offset = writer.get_offset();
-        writer.append_bytes(&block.body)?;
+        writer.append_shared_bytes(&block.body)?;
         Ok(StoredBlock { header: block.header.clone(), body_offset })
     };
     blocks.into_iter().map(write_block).collect()
