@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::{DecodeError, rules::RulesVersion};
 use mergeledger_types::{
-    Account, AccountId, Actors, BlockNumber, OperationTable, ParentState, PaymentId, Settlement,
+    Account, AccountId, Actors, BlockNumber, OperationRow, OperationTable, ParentState, PaymentId,
     ShardCount, ShardId, ShardSummary, StoredOperation,
 };
 
@@ -180,13 +180,15 @@ impl ShardLedger {
         self.state.holds.compute_expiry_bound(self.state.timestamp_micros)
     }
 
-    /// Iterates over the deferred settlements, and those of the next block's `operations`.
-    pub fn list_settlements<'a>(
+    /// Iterates over the parents of the deferred settlements, and of those of the next block's `operations`.
+    pub fn iter_parents<'a>(
         &'a self,
         operations: &'a OperationTable,
-    ) -> impl Iterator<Item = &'a Settlement> {
+    ) -> impl Iterator<Item = PaymentId> {
         let tables = [&self.state.queue.operations, operations].into_iter();
-        tables.flat_map(OperationTable::iter_settlements)
+        let rows =
+            tables.filter(|it| it.may_have_other_bodies()).flat_map(OperationTable::get_rows);
+        rows.filter_map(OperationRow::find_parent)
     }
 
     /// Returns the memory of the account table, the open holds and the before-images.
@@ -241,8 +243,8 @@ impl ShardLedger {
 
     /// Stages the block after [`Self::get_block`], replacing any staged block. `stored` has the
     /// history record of each of its [unresolved IDs](StartedBlock::list_unresolved_ids) that is
-    /// not deferred, by position in that list. `find_parent_state` takes some of
-    /// [`Self::list_settlements`]. Returns the messages of the settlement round, which is step 1 if
+    /// not deferred, by position in that list. `find_parent_state` takes settlements of
+    /// [`Self::iter_parents`]. Returns the messages of the settlement round, which is step 1 if
     /// any shard [requests](StartedBlock::requests_settlement_round) it.
     pub fn stage_block(
         &mut self,

@@ -1,6 +1,6 @@
 //! Turns payments into links: one per payment and key, with its gross and its net amount.
 
-use mergeledger_types::{Body, BodyView, Leg, MAX_AMOUNT};
+use mergeledger_types::{BodyView, Leg, MAX_AMOUNT, RowKind};
 
 use crate::delta::{Delta, Key, Side, collect_deltas, merge_deltas, split_leg};
 use crate::demand::{DemandClass, DemandKey};
@@ -66,7 +66,7 @@ impl LinkList {
                         .extend([DeltaLink { position, demand_index: 0, amount: leg.amount }; 2]);
                 }
                 BodyView::Transfer { legs, .. } => self.add_legs(position, class, None, legs),
-                BodyView::Other(Body::Hold(_) | Body::Settlement(_)) => {}
+                BodyView::Other(_) if item.row.get_kind() != RowKind::Other => {}
                 BodyView::Other(_) => {
                     collect_deltas(item, &mut deltas);
                     for &Delta { key, amount } in &deltas {

@@ -39,7 +39,7 @@ impl Shard {
         operations: &OperationTable,
         checked_block: BlockNumber,
     ) -> Result<Vec<StoredOperation>, StorageError> {
-        let mut parents = Vec::from_iter(ledger.list_settlements(operations).map(|it| it.parent));
+        let mut parents = Vec::from_iter(ledger.iter_parents(operations));
         ledger.retain_holds(&mut parents, false);
         parents.sort_unstable();
         parents.dedup();
