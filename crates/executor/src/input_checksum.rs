@@ -11,20 +11,13 @@ use crate::hash::{chain_word, mix_words};
 pub fn compute_input_checksum(operations: &OperationTable, format: EffectsFormat) -> u64 {
     let (rows, mut buffer) = (operations.get_rows(), Vec::new());
     let hash_id = |row: &OperationRow| mix_words(row.id.0 as u64, (row.id.0 >> 64) as u64);
-    let mut hash_operation = |(index, row)| {
+    let hash_operation = |(index, row)| {
         let seed = hash_id(row) ^ u64::from(operations.get_actor(index).0) << 32;
         hash_body(seed, operations.get_body(row), &mut buffer)
     };
     let add_hash = |checksum: u64, hash| checksum.rotate_left(1).wrapping_add(hash);
     match format {
         EffectsFormat::Released => rows.iter().map(hash_id).fold(rows.len() as u64, add_hash),
-        EffectsFormat::Current if operations.may_have_other_bodies() => {
-            let mut hashes = vec![0; rows.len()];
-            for index in operations.group_rows().iter().flatten().map(|&it| it as usize) {
-                hashes[index] = hash_operation((index, &rows[index]));
-            }
-            hashes.into_iter().fold(rows.len() as u64, add_hash)
-        }
         EffectsFormat::Current => {
             rows.iter().enumerate().map(hash_operation).fold(rows.len() as u64, add_hash)
         }

@@ -1,6 +1,6 @@
 //! The operations that a shard considers in one block, in priority order.
 
-use mergeledger_types::prefetch::select_prefetch_indices;
+use mergeledger_types::prefetch::PrefetchSchedule;
 use mergeledger_types::{Body, BodyView, OperationRow, OperationTable, Outcome, Refusal, RowKind};
 use serde::{Deserialize, Serialize};
 
@@ -98,15 +98,15 @@ impl<'a> Worklist<'a> {
         index: usize,
         get_position: impl Fn(usize) -> Option<Position>,
     ) {
-        const DISTANCE: usize = 16;
+        const DISTANCE: usize = 6;
         let list_items = |distance| {
             let positions =
-                select_prefetch_indices(index, distance, usize::MAX).map_while(&get_position);
+                PrefetchSchedule::new(distance, 8).select_indices(index).map_while(&get_position);
             positions.map(|position| self.get_item(position))
         };
-        list_items(2 * DISTANCE).for_each(|item| prefetch_lines(item.row));
-        list_items(DISTANCE).filter_map(WorkItem::get_other_body).for_each(prefetch_lines);
-        for item in list_items(0).filter(|item| item.row.get_kind() == RowKind::Settlement) {
+        list_items(3 * DISTANCE).for_each(|item| prefetch_lines(item.row));
+        list_items(2 * DISTANCE).filter_map(WorkItem::get_other_body).for_each(prefetch_lines);
+        for item in list_items(DISTANCE).filter(|item| item.row.get_kind() == RowKind::Settlement) {
             item.get_body().get_settlement().into_iter().for_each(prefetch_lines);
         }
     }

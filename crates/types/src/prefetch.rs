@@ -3,27 +3,42 @@
 use std::ops::Range;
 
 const CACHE_LINE_BYTES: usize = 64;
-/// The items that a loop prefetches together. See `journal/execution-cpu.md`.
-const BURST_ITEM_COUNT: usize = 16;
+/// The processor drops some prefetches of a longer burst. See `journal/execution-cpu.md`.
+const BURST_LINE_COUNT: usize = 32;
 
-/// Returns the indices to prefetch before a loop handles `index` of `item_count` items, so that each
-/// is prefetched at least `distance` items early.
+/// When a loop prefetches its later items.
 ///
 /// A prefetch that misses the TLB retires only after its page walk. Walks overlap only if their
-/// prefetches are a few instructions apart, so most results are empty, and the others are a burst.
-#[inline(always)]
-pub fn select_prefetch_indices(index: usize, distance: usize, item_count: usize) -> Range<usize> {
-    if !index.is_multiple_of(BURST_ITEM_COUNT) {
-        return 0..0;
-    }
-    let start = if index == 0 { 0 } else { item_count.min(index + distance) };
-    start..item_count.min(index + distance + BURST_ITEM_COUNT)
+/// prefetches are a few instructions apart, so most iterations prefetch nothing, and the others a burst.
+#[derive(Clone, Copy)]
+pub struct PrefetchSchedule {
+    distance: usize,
+    burst_item_count: usize,
 }
 
-/// Returns the items at [`select_prefetch_indices`].
-#[inline(always)]
-pub fn select_prefetch_items<T>(items: &[T], index: usize, distance: usize) -> &[T] {
-    &items[select_prefetch_indices(index, distance, items.len())]
+impl PrefetchSchedule {
+    /// Each item has about `item_line_count` cache lines, and is prefetched at least `distance` items early.
+    pub const fn new(distance: usize, item_line_count: usize) -> Self {
+        Self { distance, burst_item_count: BURST_LINE_COUNT.div_ceil(item_line_count) }
+    }
+
+    /// Returns the indices to prefetch before the loop handles `index`. They may exceed its items.
+    #[inline(always)]
+    pub fn select_indices(self, index: usize) -> Range<usize> {
+        let end = index + self.distance + self.burst_item_count;
+        match index {
+            _ if !index.is_multiple_of(self.burst_item_count) => 0..0,
+            0 => 0..end,
+            _ => index + self.distance..end,
+        }
+    }
+
+    /// Returns those of `items` at [`Self::select_indices`].
+    #[inline(always)]
+    pub fn select_items<T>(self, items: &[T], index: usize) -> &[T] {
+        let Range { start, end } = self.select_indices(index);
+        &items[start.min(items.len())..end.min(items.len())]
+    }
 }
 
 /// Starts loading the first cache line of `value`.
@@ -61,13 +76,15 @@ mod tests {
 
     #[test]
     fn every_item_is_prefetched_once_and_at_least_the_distance_early() {
-        for (distance, item_count) in [(0, 1), (5, 3), (12, 100), (16, 64), (96, 1000)] {
-            let mut prefetched = Vec::new();
+        let cases = [(0, 1, 1), (5, 40, 3), (12, 3, 100), (16, 8, 64), (96, 2, 1000)];
+        for (distance, item_line_count, item_count) in cases {
+            let schedule = PrefetchSchedule::new(distance, item_line_count);
+            let (items, mut prefetched) = (Vec::from_iter(0..item_count), Vec::new());
             for index in 0..item_count {
-                prefetched.extend(select_prefetch_indices(index, distance, item_count));
+                prefetched.extend_from_slice(schedule.select_items(&items, index));
                 assert!(prefetched.len() >= item_count.min(index + distance + 1));
             }
-            assert_eq!(prefetched, Vec::from_iter(0..item_count));
+            assert_eq!(prefetched, items);
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use mergeledger_protocol::{DecodeError, decode_prefix, encode_into};
-use mergeledger_types::prefetch::select_prefetch_indices;
+use mergeledger_types::prefetch::PrefetchSchedule;
 use mergeledger_types::{AssetId, PaymentId};
 
 use super::columns::{decode_hold_columns, encode_hold_columns};
@@ -112,8 +112,9 @@ impl HoldTable {
         get_id: impl Fn(usize) -> Option<PaymentId>,
     ) {
         const DISTANCE: usize = 12;
-        let list_ids =
-            |distance| select_prefetch_indices(position, distance, usize::MAX).map_while(&get_id);
+        let list_ids = |distance| {
+            PrefetchSchedule::new(distance, 8).select_indices(position).map_while(&get_id)
+        };
         list_ids(3 * DISTANCE).for_each(|id| self.index.prefetch_id(id));
         for slot in list_ids(DISTANCE).filter_map(|id| self.index.guess_slot(id)) {
             let (page_index, row) = locate_slot(slot);

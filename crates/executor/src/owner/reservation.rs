@@ -4,12 +4,12 @@
 
 use std::hint::select_unpredictable;
 
-use mergeledger_types::prefetch::select_prefetch_items;
+use mergeledger_types::prefetch::PrefetchSchedule;
 
 use super::{Owner, TOO_MANY_USAGES, Target};
 use crate::delta::{Allowance, DemandKind, Limit, Side, compute_headroom};
 use crate::demand::ReceivedDemands;
-use crate::table::{ACCOUNT_PREFETCH_DISTANCE, AccountTable, BasicAccount, MAX_USAGE_COUNT};
+use crate::table::{AccountTable, BasicAccount, MAX_USAGE_COUNT};
 use crate::usage::{NarrowExtension, Usage};
 
 impl Owner {
@@ -87,11 +87,11 @@ impl Owner {
     /// snapshot, or whose captures may be invalid. It may return others too.
     #[inline(never)]
     pub fn find_exceeded_usages(&self, table: &AccountTable) -> Vec<usize> {
+        const PREFETCH: PrefetchSchedule = PrefetchSchedule::new(32, 4);
         let (usages, mut usage_indices) = (&self.usages[..], Vec::new());
         let is_counting = self.extensions.is_counting();
         for (usage_index, usage) in usages.iter().enumerate() {
-            for later_usage in select_prefetch_items(usages, usage_index, ACCOUNT_PREFETCH_DISTANCE)
-            {
+            for later_usage in PREFETCH.select_items(usages, usage_index) {
                 table.prefetch_limits(later_usage.account_index);
             }
             let (index, [debits, credits]) = (usage.account_index, usage.used_amounts);

@@ -2,11 +2,10 @@
 
 use bytemuck::{Pod, Zeroable};
 use mergeledger_types::AccountId;
-use mergeledger_types::prefetch::select_prefetch_items;
 
 use super::array::{LargeArray, PageSize, prefetch_value};
 use super::record::Record;
-use super::{AccountIndex, PREFETCH_DISTANCE};
+use super::{AccountIndex, LINE_PREFETCH, PREFETCH_DISTANCE};
 use crate::hash::{HashSeed, hash_key};
 
 const SLOTS_PER_BUCKET: usize = 16;
@@ -107,9 +106,7 @@ impl HashIndex {
         let prefetch_bucket = |&(bucket, _): &(u32, u32)| prefetch_value(&buckets[bucket as usize]);
         let (mut guesses, mut overflows) = (vec![0; locations.len()], Vec::new());
         for (position, (guess, &(bucket, tag))) in guesses.iter_mut().zip(&locations).enumerate() {
-            select_prefetch_items(&locations, position, PREFETCH_DISTANCE)
-                .iter()
-                .for_each(prefetch_bucket);
+            LINE_PREFETCH.select_items(&locations, position).iter().for_each(prefetch_bucket);
             *guess = buckets[bucket as usize].guess_index(tag, layout.tag_mask);
             if *guess == AccountIndex::MAX {
                 std::hint::cold_path();

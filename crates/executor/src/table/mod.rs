@@ -14,7 +14,7 @@ mod periods;
 mod record;
 mod wallet_words;
 
-use mergeledger_types::prefetch::select_prefetch_items;
+use mergeledger_types::prefetch::PrefetchSchedule;
 use mergeledger_types::{Account, AccountId, Limits, PeriodLimits, PeriodUsage};
 
 use self::array::{LargeArray, PageSize};
@@ -36,9 +36,9 @@ use crate::hash::{HashSeed, mix_words};
 pub type AccountIndex = u32;
 
 /// How many elements ahead a loop prefetches, to overlap its cache misses.
-pub const PREFETCH_DISTANCE: usize = 96;
-/// The same for a loop that loads all cache lines of each account.
-pub const ACCOUNT_PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 96;
+/// For a loop that loads one cache line per item.
+const LINE_PREFETCH: PrefetchSchedule = PrefetchSchedule::new(PREFETCH_DISTANCE, 1);
 
 /// This many accounts stay in the second-level cache between two loops over them.
 pub const CACHED_ACCOUNT_COUNT: usize = 512;
@@ -189,8 +189,9 @@ impl AccountTable {
         get_index: impl Fn(&T) -> AccountIndex,
         mut visit: impl FnMut(&mut Self, &T),
     ) {
+        const PREFETCH: PrefetchSchedule = PrefetchSchedule::new(24, 8);
         for (position, item) in items.iter().enumerate() {
-            for later_item in select_prefetch_items(items, position, ACCOUNT_PREFETCH_DISTANCE) {
+            for later_item in PREFETCH.select_items(items, position) {
                 self.prefetch_account(get_index(later_item));
             }
             visit(self, item);
@@ -306,7 +307,7 @@ fn resolve_guess(
     guesses: &[AccountIndex],
     position: usize,
 ) -> Option<AccountIndex> {
-    for &guess in select_prefetch_items(guesses, position, PREFETCH_DISTANCE) {
+    for &guess in LINE_PREFETCH.select_items(guesses, position) {
         records.get(guess as usize).into_iter().for_each(prefetch_value);
     }
     let guess = guesses[position];
