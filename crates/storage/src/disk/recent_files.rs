@@ -18,8 +18,6 @@ use crate::{StorageError, atomic_file::TEMPORARY_SUFFIX};
 const MAX_WRITE_SHARE: usize = 8;
 /// Shorter ranges are copied with their neighbors, which bounds the number of slices.
 const MIN_SHARED_BYTES: usize = 16 << 10;
-/// The allocator rounds up to 64 KiB after adding a header, so a copy of 256 KiB would take 320.
-const MAX_COPY_BYTES: usize = 252 << 10;
 
 /// Keeps a copy of the bytes that a writer of a selected file wrote sequentially, once it has synced
 /// and closed the file.
@@ -279,9 +277,8 @@ impl FileWriter for CopyingWriter {
                 }
                 next_range => {
                     let copy_end = next_range.map_or(end, |range| range.0.min(end));
-                    let length = (copy_end - start).min(MAX_COPY_BYTES);
                     // The heap reuses the pages of evicted copies. A mapping would fault new ones.
-                    Bytes::copy_from_slice(&pages[start - offset..][..length])
+                    Bytes::copy_from_slice(&pages[start - offset..copy_end - offset])
                 }
             };
             self.shared_ranges.pop_front_if(|range| range.1.is_empty());
@@ -292,7 +289,8 @@ impl FileWriter for CopyingWriter {
     }
 
     fn share_bytes(&mut self, offset: u64, bytes: &Bytes) {
-        if self.content.is_some() && bytes.len() >= MIN_SHARED_BYTES {
+        // Bytes that have no other owner are copied, in pieces that later copies can reuse.
+        if self.content.is_some() && bytes.len() >= MIN_SHARED_BYTES && !bytes.is_unique() {
             self.shared_ranges.push_back((offset as usize, bytes.clone()));
         }
     }

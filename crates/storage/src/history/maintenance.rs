@@ -115,8 +115,8 @@ fn grow_segment(
     }
 }
 
-/// Returns copies of `blocks` whose bodies share one allocation, which the recent-file cache and the
-/// retained blocks then keep. The allocator adds up to 40% to the size of a single body.
+/// Returns copies of `blocks` whose bodies share one allocation, which the retained blocks and the
+/// recent-file cache then both keep. The allocator adds up to 40% to the size of a single body.
 fn join_bodies(blocks: &[Arc<MemoryBlock>]) -> Vec<Arc<MemoryBlock>> {
     let bodies = Vec::from_iter(blocks.iter().map(|block| &block.encoded.body[..]));
     let mut bytes = Bytes::from(bodies.concat());
@@ -213,7 +213,9 @@ impl Maintenance {
         let get_blocks = |last| state.lock().view.get_memory_blocks_through(last).to_vec();
         let blocks = match step {
             FlushStep::AppendParts(_, range) | FlushStep::WriteSegment(range) => {
-                Some(join_bodies(&get_blocks(range.last)))
+                let blocks = get_blocks(range.last);
+                let is_retaining = state.lock().view.retained.find_range().is_some();
+                Some(if is_retaining { join_bodies(&blocks) } else { blocks })
             }
             FlushStep::AttachSegment(_) => None,
         };
