@@ -127,11 +127,10 @@ fn list_parent_entries(decided: &DecidedBlock, window: KeyRange) -> Vec<IndexEnt
     let mut refused_indices = decided.refusals.iter().map(|entry| entry.0).peekable();
     for (index, row) in (0..).zip(operations.get_rows()) {
         let is_refused = refused_indices.next_if_eq(&index).is_some();
-        if row.id.is_settlement()
+        if let Some(parent) = row.find_parent()
+            && row.id.is_settlement()
             && !window.contains_key(get_id_key(row.id))
-            && let Some(settlement) = operations.get_body(row).get_settlement()
         {
-            let parent = settlement.parent;
             entries.push(IndexEntry::from_parent(row.id, parent, is_refused, decided.block));
         }
     }
