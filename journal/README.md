@@ -21,6 +21,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [executor-speed](executor-speed.md) | Which data layout and encodings make execution cheap? |
 | | [wallet-execution-cost](wallet-execution-cost.md) | Why did holds and daily limits take 20 times a transfer's time? |
 | | [executor-passes](executor-passes.md) | Where does a write of `national` spend its time, and what does a checkpoint of a large shard cost? |
+| | [execution-cpu](execution-cpu.md) | What do decoding, execution and history cost on a node, and what do page walks and the allocator add? |
 | | [payment-cost](payment-cost.md) | Which changes lower the CPU time and the bytes per payment? |
 | | [cost-per-block](cost-per-block.md) | What does the event loop spend on a block and on a poll? |
 | | [inline-jobs](inline-jobs.md) | Which jobs does the event loop run itself? |
