@@ -49,6 +49,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [round-chain](round-chain.md) | Which rounds of a block can overlap, or be skipped? |
 | | [pipelining](pipelining.md) | What can a replica do for the next block while it waits? |
 | | [id-check](id-check.md) | How do old IDs stay off the critical path? |
+| | [id-confirmation](id-confirmation.md) | How can a sibling repeat each ID check, without delaying the stream? |
 | | [id-window](id-window.md) | What do the ID window and an append to history cost, at each lag and ID age? |
 | | [idle-blocks](idle-blocks.md) | Which blocks need no rounds? |
 | | [performance-runs](performance-runs.md) | What did earlier commits measure on separate machines? |

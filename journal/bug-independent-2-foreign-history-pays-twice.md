@@ -102,4 +102,7 @@ Each is one run with a warm page cache on a busy machine, of a development build
 A replica alone cannot detect foreign segments that match their runs: the directory is also that of a ledger whose earlier blocks were those.
 **A fix exists, and was too large for this round.** Before its first duplicate check, a replica would compare one block's fingerprint per older segment with a majority of its siblings, or with the archive, and rebuild the runs of deleted blocks.
 That needs a peer message, a stored mark, and a state in which a replica votes but accepts no batch. Until then, `audit --from-block 1` compares the replicas' segments.
+
+The [second search](id-confirmation.md) of `9e38e5f1`, which is reverted until it has passed all tests, should end the second payment in all three cases if only one of several replicas has such files.
+That node then exits at the first repeat that it misses, and answers lookups wrongly until then. Its test plants the miss, and no run had real files of 0.4.0.
 The expected failure is `known_bug_older_foreign_segments_with_their_runs_are_not_used`.
