@@ -44,6 +44,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [flow-control](flow-control.md) | Can the leader set one budget? |
 | | [admission-window](admission-window.md) | How is an overload regulated without swings? |
 | | [one-controller](one-controller.md) | Can one window per node replace all of those? |
+| | [append-window](append-window.md) | How do saturated links stay busy without a queue in the network? |
 | | [populated-heap](populated-heap.md) | How does a large block avoid page faults? |
 | | [block-interval](block-interval.md) | What do shorter blocks cost, and how much latency do they save? |
 | | [round-chain](round-chain.md) | Which rounds of a block can overlap, or be skipped? |
@@ -139,7 +140,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Open
 
-[capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
 [capacity-3](bug-capacity-3-bench-reports-violations-after-outage.md),
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
 [clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
@@ -170,7 +170,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [migration-9](bug-migration-9-local-start-checks-first-min-block-interval.md),
 [newcomer-1](bug-newcomer-1-renewal-changes-file-owner.md),
 [newcomer-3](bug-newcomer-3-declared-loss-does-not-prevent-halt.md),
-[production-1](bug-production-1-two-failed-nodes-collapse-throughput.md),
 [production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-4](bug-readers-4-import-with-read-ranges-panics.md),
 [readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
@@ -196,14 +195,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
 [seals-5](bug-seals-5-second-restore-reuses-block-numbers.md),
 [snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
-[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md),
-[ties-1](bug-ties-1-backlog-drains-slowly.md),
-[window-1](bug-window-1-overload-onset-causes-resends.md),
-[window-2](bug-window-2-saturated-links-pause-commits.md).
+[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md).
 
 ### Partly fixed
 
 [capacity-1](bug-capacity-1-gateway-overload-collapses.md),
+[capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [history-1, checkpoint drops deferred](bug-history-1-checkpoint-drops-deferred-actors.md),
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
@@ -233,7 +230,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
 [upgrades-3](bug-upgrades-3-imported-old-refund-is-paid-again.md),
-[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md).
+[versions-1](bug-versions-1-forged-prefix-halts-upgrade.md),
+[window-1](bug-window-1-overload-onset-causes-resends.md).
 
 ### Gone with a withdrawn feature
 
@@ -474,6 +472,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [portals-3](bug-portals-3-backoff-delays-indexer-failover.md),
 [portals-4](bug-portals-4-closing-recipe-leaves-account-open.md),
 [portals-5](bug-portals-5-export-resends-pages-on-a-slow-link.md),
+[production-1](bug-production-1-two-failed-nodes-collapse-throughput.md),
 [readers-1](bug-readers-1-respelled-settlement-key.md),
 [readers-2](bug-readers-2-rows-without-an-amount.md),
 [readers-3](bug-readers-3-namespace-cannot-import-settlements.md),
@@ -598,6 +597,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
 [throttle-2](bug-throttle-2-recovery-budget-falls-to-its-floor.md),
 [throttle-3](bug-throttle-3-elections-still-raise-admission-limit.md),
+[ties-1](bug-ties-1-backlog-drains-slowly.md),
 [tokens-1](bug-tokens-1-loss-declaration-outlives-outage.md),
 [tokens-2](bug-tokens-2-distant-gateway-commits-nothing.md),
 [tools-1](bug-tools-1-revocation-impossible-during-shard-halt.md),
@@ -621,4 +621,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [wallet-1](bug-wallet-1-captured-leg-is-not-netted.md),
 [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md),
 [wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md),
-[wallet-4](bug-wallet-4-caller-states-legacy-remainder.md).
+[wallet-4](bug-wallet-4-caller-states-legacy-remainder.md),
+[window-2](bug-window-2-saturated-links-pause-commits.md).

@@ -27,7 +27,7 @@ The certification's target is one period while there is a window.
 
 ## Results
 
-Thousands of payments per second, with 200,000 offered to links that are sized for 100,000. Each cell is one or two runs of 15 to 30 s, at a load average of 70 to 120. Each row includes the preceding ones, from the fourth on.
+Thousands of payments per second, with 200,000 offered to links that are sized for 100,000. Each cell is one or two runs of 15 to 30 s, at a load average of 70 to 120. From the fifth row on, each includes the preceding one.
 
 | Version | 3 nodes | Longest gap, s | 12 nodes | Longest gap, s |
 | --- | --- | --- | --- | --- |
@@ -37,7 +37,8 @@ Thousands of payments per second, with 200,000 offered to links that are sized f
 | The adaptive window | 113 | 0.5 | 48 | 1.1 |
 | The admission's changes | | | 63 | 1.4 |
 | The longer timeouts | | | 96 to 98 | 0.8 to 1.0 |
-| As committed, five or six runs of 10 to 25 s | 104 in 25 s | 0.3 to 0.7 | 100 in 25 s | 0.4 to 1.2 |
+| With a certification target of one period, six runs of 10 to 25 s | 104 in 25 s | 0.3 to 0.7 | 100 in 25 s | 0.4 to 1.2 |
+| As committed, one run of 15 s | 115 | 0.5 | 96 | 0.7 |
 
 The longest gap is nearly always the overload's first second, before any window exists. After it, twelve nodes commit 102,000 to 117,000/s.
 

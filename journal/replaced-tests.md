@@ -201,6 +201,8 @@ The reviewer itself changed two tests. The feed's test of a crash now reads with
 A model that wrote none of these changes gave the verdicts, which are model-labelled. It compared `50732311` with `69da1aa8`, and ran nothing.
 It read every hunk that removes or changes a line of a test, a harness or the simulator, apart from imports. It judged the deleted files of `row add` and `row remove` by their tests' names.
 
+Since then, the tests of window-1, window-2 and ties-1 have returned to their form of 0.5.0, and `..._within_a_minute_after_a_burst` is gone. For window-1, that form has one seed instead of 128.
+
 ### Weaker
 
 | Test | Change | Verdict |
