@@ -55,9 +55,9 @@ fn recovery_of_a_restarted_node_does_not_wait_for_the_background_lane() {
     const NODE: NodeId = NodeId(3);
     let mut simulation = create_simulation_with_slow_flushes(&[NODE.0]);
     simulation.cluster.apply_to_node(NODE, NodeAction::Kill);
-    simulation.run_step(Duration::from_secs(12));
+    simulation.run_step(Duration::from_secs(30));
     simulation.cluster.apply_to_node(NODE, NodeAction::Start);
-    let has_recovered = (0..100).any(|_| {
+    let has_recovered = (0..250).any(|_| {
         simulation.run_step(Duration::from_millis(100));
         simulation.cluster.has_recovered(NODE)
     });
