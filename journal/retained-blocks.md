@@ -83,4 +83,6 @@ An evicted block never returns, so its lookups read the files for as long as the
 - **The start of the lookups.** The oldest quarter of a short list preceded them and had no hits, so one flush evicted the whole list. While newer retained blocks have hits, a flush now evicts only old ones.
 - **A flush without hits since the previous one,** as in a backlog. Surplus hits now pay for later flushes, of up to an eighth of the retained IDs.
 
-The blocks may also take three quarters of the spare index memory instead of half. None of the three was measured on nodes.
+The blocks may also take three quarters of the spare index memory instead of half. Only the first fix was measured on nodes, on tmpfs, in three alternating runs of 18 s at 150,000/s with 12 shards.
+The functions that read files had 159, 144 and 135 samples instead of 244, 186 and 185. The `historyquery` threads gained nothing: they took 1.84 to 1.94 CPU-s/M instead of 1.66 to 1.78, while the unchanged main thread also took 7 to 10% more.
+So other reads of files remain, and their cause is not traced.
