@@ -113,6 +113,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [national-workload](national-workload.md) | What does a wallet send, and how much of it should commit? |
 | | [stored-lookups](stored-lookups.md) | Where does the time of a lookup that finds its ID go? |
 | | [retained-blocks](retained-blocks.md) | How do lookups of the last minutes avoid the files? |
+| | [stored-exports](stored-exports.md) | What does the feed cost a node, and the search for parents? |
 | | [index-slices](index-slices.md) | How can a random ID read less of the index, without more memory? |
 | | [small-lookups](small-lookups.md) | What does a lookup of a few stored random IDs cost? |
 | | [http-2-server](http-2-server.md) | Why did gateways collapse, and why does the project have its own HTTP/2 server? |
@@ -583,6 +584,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
 [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [sweep-5](bug-sweep-5-simulated-operator-omits-a-loss.md),
+[round-trip-of-an-outage](bug-sweep-round-trip-of-an-outage.md),
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
 [sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md),
 [sweep-8](bug-sweep-8-verification-batch-exceeds-the-log-queue.md),
