@@ -171,7 +171,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [migration-9](bug-migration-9-local-start-checks-first-min-block-interval.md),
 [newcomer-1](bug-newcomer-1-renewal-changes-file-owner.md),
 [newcomer-3](bug-newcomer-3-declared-loss-does-not-prevent-halt.md),
-[production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-4](bug-readers-4-import-with-read-ranges-panics.md),
 [readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
 [readers-10](bug-readers-10-reversed-statement-period-accepted.md),
@@ -188,7 +187,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rules-8](bug-rules-8-valid-capture-contended.md),
 [rules-9](bug-rules-9-removed-limit-keeps-usage.md),
 [rules-11](bug-rules-11-close-account-never-returns.md),
-[scale-1](bug-scale-1-region-loss-raises-latency.md),
 [scopes-2](bug-scopes-2-expiring-admin-cannot-end-a-halt.md),
 [scopes-3](bug-scopes-3-two-expiries-share-one-id.md),
 [scopes-15](bug-scopes-15-renewed-file-is-never-read-again.md),
@@ -222,6 +220,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [runbooks-1](bug-runbooks-1-edited-settlement-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
+[scale-1](bug-scale-1-region-loss-raises-latency.md),
 [scopes-4](bug-scopes-4-wrong-leg-index.md),
 [scopes-10](bug-scopes-10-tenant-redirects-old-refund.md),
 [scopes-11](bug-scopes-11-tenant-blocks-old-refunds.md),
@@ -474,6 +473,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [portals-4](bug-portals-4-closing-recipe-leaves-account-open.md),
 [portals-5](bug-portals-5-export-resends-pages-on-a-slow-link.md),
 [production-1](bug-production-1-two-failed-nodes-collapse-throughput.md),
+[production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-1](bug-readers-1-respelled-settlement-key.md),
 [readers-2](bug-readers-2-rows-without-an-amount.md),
 [readers-3](bug-readers-3-namespace-cannot-import-settlements.md),

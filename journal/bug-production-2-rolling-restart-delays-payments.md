@@ -12,6 +12,7 @@ That node reported again after 0.4 s, so it never counted as silent, and it coun
 
 **Fix.** A stopping node reports at once that it will write no more, as one with a full disk does. The leader's next cut substitutes it, and so returns a follower that the majority needs.
 
-**Test.** `stopping_node_is_substituted_within_two_cuts`.
+**Test.** `stopping_node_is_substituted_within_two_cuts`, which fails without the fix. The tester's script passed twice, with a worst p99 of 0.95 and 1.5 s, and gaps of 0.66 and 0.48 s.
+That build also had the [limit on transfers](catch-up.md#sources-that-yield-to-their-own-blocks), whose share of the gain was not separated.
 
 **Cost.** A restart that takes under a second now also makes the node follow for 2 s. A node that is killed beside a follower still causes the gap.

@@ -70,3 +70,21 @@ Later runs had `contended` at 385,000/s, which was 60% of the capacity of `14d9c
 The runs of `dab0ee60` had the old admission controllers, and a load average of about 140. Their failure without a fault was not traced.
 
 At `cdfd31d3`, five rows without a fault carried `national` at 60,000/s with early cuts, at a p99 of 214 ms. The slow node and both faults of five rows have no completed run.
+
+### On four cores
+
+With the changes of `aa1f2a11`, five more scenarios ran once each, with two nodes on most cores of a busy machine, 300,000 accounts and fixed rates far below 60% of the capacity.
+They had no baseline, so the committed share was not compared. The other scenarios, and each one's other workload, did not run.
+
+| Scenario | Load | Gap, ms | p99, ms | Maximum, ms | Exceeded bounds |
+| --- | --- | --- | --- | --- | --- |
+| `rolling-restart` | `national`, 60,000/s | 527 | 578 | 1,114 | None |
+| `emptied-node` | `national`, 60,000/s | 395 | 408 | 856 | One late window, a minute after the fault |
+| `slow-node` | `contended`, 80,000/s | 251 | 442 | 791 | One late window, 10 s after the fault's start |
+| `five-rows-two-nodes` | `contended`, 80,000/s | 693 | 668 | 1,294 | The window of the return, with seconds of up to 963 ms ([listed-26](bug-listed-26-return-of-a-region-exceeds-the-latency.md)) |
+| `five-rows-region-and-node` | `national`, 40,000/s | 40,748 | 30,147 | 30,671 | Unknown and unsent writes, failed reads, and both latencies |
+
+No run had a violation, and all ended `healthy`. The first two late windows were not traced.
+
+The last scenario stops three of five rows for 30 s. It was written for [changing the rows](changing-rows.md), which was withdrawn, so it cannot hold.
+Why its gap lasted 10 s beyond the fault is not known. After outages of 20 and 15 s, instead of 90 and 30 s, that took 2 s.
