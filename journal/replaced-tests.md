@@ -1,6 +1,6 @@
 # Are the replaced tests as strict?
 
-A fault test keeps its limits, timing, workload and seed. A wrong one is replaced by one as strict. The newest review, of [0.6.0](#060), is last.
+A fault test keeps its limits, timing, workload and seed. A wrong one is replaced by one as strict. The [newest review](#from-5fbb0534-to-16763ce2) is last.
 
 A model that wrote none of these changes compared the tests of `29d8d292` with those of `d35f26b5`. The verdicts are model-labelled.
 
@@ -201,7 +201,7 @@ The reviewer itself changed two tests. The feed's test of a crash now reads with
 A model that wrote none of these changes gave the verdicts, which are model-labelled. It compared `50732311` with `69da1aa8`, and ran nothing.
 It read every hunk that removes or changes a line of a test, a harness or the simulator, apart from imports. It judged the deleted files of `row add` and `row remove` by their tests' names.
 
-Since then, the tests of window-1, window-2 and ties-1 have returned to their form of 0.5.0, and `..._within_a_minute_after_a_burst` is gone. For window-1, that form has one seed instead of 128.
+The tests of window-1, window-2 and ties-1 have [changed again](#from-5fbb0534-to-16763ce2) since.
 
 ### Weaker
 
@@ -236,9 +236,37 @@ Since then, the tests of window-1, window-2 and ties-1 have returned to their fo
 | `family_is_found_in_every_block_*`, the client's `legacy_settlements::tests`, `restore_continues_from_history_*` | A repeated ID instead of a family, the batched reader, and the new deleter. | As strict, with the same values. |
 | The simulator's audit and settlements | Reads up to 511 settlements per parent, and states no `legacy` field. It reads block times from a node's feed. | As strict: a longer list fails the run. |
 | `new_clients_avoid_a_late_row_during_an_upgrade`, `node_files_of_an_earlier_release_*`, `validates_commands_*`, a mock reply of Python, fakes and harnesses | New versions, texts, fields and signatures. | As strict. |
-| `bench`'s cases `late expiry` and `has not expired` | Three blocks now precede the violation, because a ledger without blocks cannot release a hold (capacity-3). | The same 5 s. Weaker by the two blocks that an outage needs. Not yet reviewed. |
-| The case `endless block` of `invalid_frame_ends_the_connection` | Sends 16 MiB instead of 64 KiB, because closing the connection at that size was the bug reports-31. | As strict for memory: no more is buffered. New tests require 431 below the new bound. |
-| `random_wallet_blocks_of_rules_5_have_the_released_effects` | Its hold scenarios ran under the newest rules, and now under rules 5. | As strict: the same hash. Not yet reviewed. |
-| The history checker, the executor's reference and the import planner's serial ledger | Expect the order of refusals of rules 6 (scopes-17). The simulator passes the rules of a restored ledger's inherited blocks. | As strict. A history without its rules version may have either order. Not yet reviewed. |
-| `long_turn_sheds_only_the_busy_token_until_its_end`, `busy_thread_with_short_turns_sheds_nothing` | Deleted with the shedder of reads. `only_a_lasting_queue_limits_a_busy_token` and two system tests of capacity-1 cover its replacement. | Weaker in one respect: no unit test drives the timer probe. Not yet reviewed. |
+
+## From `5fbb0534` to `16763ce2`
+
+A model that wrote none of these changes reviewed them, and ran nothing. The verdicts are model-labelled, and the figures are the authors'.
+It read every hunk that changes an existing test, harness, checker, simulator model or fixture, and the later changes of tests that this range added. `9e38e5f1` and `d14b7c7f` cancel.
+
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `capacity_equals_that_of_default_blocks_at_twice_the_load` | The expected failure over 128 seeds became a passing test of seed 0, identical to that of `14d9c165`. | **Weaker, and passes by its seed.** The bounds are unchanged, and seed 8 of twelve still misses them. [window-1](bug-window-1-overload-onset-causes-resends.md) is partly open, and has lost its expected failure. |
+| `test_saturated_links_of_12_nodes` | No longer an expected failure of window-2, and identical to that of `14d9c165`. | Stricter for the gap: 2 s instead of 4 s. **Weaker** for the rate: 90% of the links' capacity is no longer required. Only a new simulation bounds it, at about 70%. |
+| `test_saturated_gateway_commits_in_bounded_memory_after_a_halt`, added in this range | `6e49f5a6` shortened the load from 25 to 16 s, and requires each payment within 8 s, instead of two before the load ends. `0dcc241c` replaced the load's payments by reads. | **Weaker: a fault test's workload and timing changed,** with no recorded reason. It no longer has the single payments of [capacity-1](bug-capacity-1-gateway-overload-collapses.md). If `h2load` exits early, it sends no payment, and passes. |
+| `bench`'s check of expiries, and its cases `late expiry` and `has not expired` | An expiry is late only after 5 s and three earlier blocks in which it was due (capacity-3). Blocks with 2,048 or more expiries in a shard do not count. | **Weaker** by those blocks. While every block has that many, no delay is a violation, although a shard's limit is higher with under 64 shards. Early expiries and late captures are checked as before. |
+| `long_turn_sheds_only_the_busy_token_until_its_end`, `busy_thread_with_short_turns_sheds_nothing` | Deleted with the shedder of reads. `only_a_lasting_queue_limits_a_busy_token` and two system tests cover its replacement. | **Weaker:** the unit tests supply the measurements, so none drives the timer probe, or shows that a thread with short turns measures no queue. |
+| The case `endless block` of `invalid_frame_ends_the_connection` | Sends 16 MiB instead of 64 KiB, because closing the connection at that size was the bug reports-31. | **Weaker** bound on the bytes read, by design. The code buffers no more, which no test asserts. A new test requires 431 below the bound. |
+
+### As strict, or stricter
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `congestion_of_rounds_ends_after_a_burst`, and `..._in_every_seed` | Pass again, identical to those of `14d9c165`. `..._within_a_minute_after_a_burst` is deleted. | Stricter: the same nine seeds, within 16 s instead of 58 s. The margin is about a tenth of the rate, so a change of timing can fail a seed ([ties-1](bug-ties-1-backlog-drains-slowly.md)). |
+| `recovery_of_a_restarted_node_does_not_wait_for_the_background_lane`, added in this range | `42685ff0` raised the outage from 12 to 30 s, and the timeout from 10 to 25 s. | A fault test's timing and limit changed, because it passed without the fix. Stricter: the node needs 10 s with the fix, and over 40 s without it. |
+| `reads_of_a_busy_writer_use_spare_slots_and_leave_its_batches_whole` | With four slots, a read takes 20 to 28 ms instead of at least 45 ms, because reads now have frames between slots. New cases have two slots and one. | Stricter: it gains an upper bound. The counts of batch frames are unchanged. |
+| The load model's CPU weights | `Recovery` has the weight of niceness 0 instead of 5. | It follows the server. Every simulated recovery under load gets more CPU time, with unchanged bounds. |
+| The history checker, the executor's reference and the import planner's serial ledger | Expect the order of refusals of rules 6 (scopes-17). The simulator passes the rules of a restored ledger's inherited blocks. | As strict where the history names its rules version, as the simulator's does. Any other history may have either order. |
+| `random_wallet_blocks_of_rules_5_have_the_released_effects` | Its hold scenarios ran under the newest rules, and now under rules 5. | As strict: the same seeds and hash. |
+| The simulator's audit | Splits its lookups at a query's key limit (sweep-10). | As strict: the same IDs. |
+| The planted bug `SweepIgnoresKeep` | Moved into the function that requesters and predictions share. | As strict: the same violation must be found. |
+| The system tests of clocks-11 and clocks-3 | No longer expected failures. Their timeouts rise from 195 to 280 s, and from 190 to 205 s. | Stricter, with the same faults and assertions. |
+| The system tests of capacity-3 and -6, clocks-5 and -7, earlier-1, frames-4, libraries-9 and -12, migration-9, readers-8, -10, -13 and -14, reports-20, -24 to -27, -29 and -31, rules-6, and scopes-9, -13 and -17 | No longer expected failures. | Stricter, with unchanged steps. |
 | `second_check_needs_only_a_config_read_after_a_slow_fetch` | The read runs in a shared task. | As strict: a failure confirms nothing, and the next check recovers at once. It also requires a confirmation to expire. |
+| The executor's `Row`, and the unit tests of an abandoned write, a block's order and invalid times | Also check skipped rounds, a second permit, the export and a date with a time zone. | Stricter. |
+| The unit tests of batches, pages, credits, JSON and retained blocks, the HTTP/2 harness and fuzz target, fake ledgers, and the wire samples | New signatures, fields and variants. `agrees_with_serde_json` moved. | As strict. No existing sample changed. The HTTP/2 tests keep the window of 1 MiB, while the server has 16 MiB. |
