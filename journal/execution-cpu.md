@@ -67,6 +67,7 @@ This VM's host appears to map base pages: 8,000 cached lines take 5 ns each with
 
 Bursts of 16 looked best. But on a node, where each account misses about seven lines, the commit of accounts then took 106 ns instead of 75, and stalled at the loads.
 We infer that the processor drops some of so many prefetches. A burst therefore has about 32 lines.
+That final length was measured only in the benchmark, with `national` and with refunds. Every figure of a node, and those of the other workloads, are from bursts of 16.
 
 ### Memory
 
