@@ -141,24 +141,17 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ### Open
 
-[capacity-3](bug-capacity-3-bench-reports-violations-after-outage.md),
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
 [clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
-[clocks-3](bug-clocks-3-audit-log-has-leader-clock.md),
 [clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md),
-[clocks-7](bug-clocks-7-backup-times-stay-ahead-after-correction.md),
 [clocks-8](bug-clocks-8-period-close-fails-after-lost-blocks.md),
 [clocks-9](bug-clocks-9-import-check-uses-client-clock.md),
-[clocks-11](bug-clocks-11-new-window-moves-block-time-ahead.md),
 [clocks-12](bug-clocks-12-halts-accumulate-block-time-lag.md),
 [clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
-[earlier-1](bug-earlier-1-status-omits-changed-clickhouse-table.md),
 [heads-7](bug-heads-7-no-handover-with-slow-archive.md),
 [libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
 [libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
 [libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
-[libraries-9](bug-libraries-9-merged-lookups-share-their-legs.md),
-[libraries-12](bug-libraries-12-go-jsonv2-pays-under-another-id.md),
 [listed-1](bug-listed-1-wrong-search-pays-twice.md),
 [listed-2](bug-listed-2-lost-object-of-deleted-blocks.md),
 [listed-5](bug-listed-5-old-disks-without-a-newer-archive.md),
@@ -168,12 +161,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [listed-26](bug-listed-26-return-of-a-region-exceeds-the-latency.md),
 [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [migration-5](bug-migration-5-node-file-exceeds-credential-size.md),
-[migration-9](bug-migration-9-local-start-checks-first-min-block-interval.md),
 [newcomer-1](bug-newcomer-1-renewal-changes-file-owner.md),
 [newcomer-3](bug-newcomer-3-declared-loss-does-not-prevent-halt.md),
 [readers-4](bug-readers-4-import-with-read-ranges-panics.md),
 [readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
-[readers-10](bug-readers-10-reversed-statement-period-accepted.md),
 [readers-11](bug-readers-11-hold-row-with-missing-payee-commits.md),
 [readers-12](bug-readers-12-release-breaks-file-order.md),
 [readers-15](bug-readers-15-import-misses-refund-keys-of-0.4.0.md),
@@ -181,8 +172,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [remainders of 0.5.0](bug-remainders-of-0.5.0.md),
 [reports-11](bug-reports-11-java-client-cannot-refund.md),
 [reports-22](bug-reports-22-renewal-replaces-symbolic-link.md),
-[reports-27](bug-reports-27-date-with-time-zone-is-read-as-utc.md),
-[reports-29](bug-reports-29-openapi-permits-empty-lookup-id.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
 [rules-8](bug-rules-8-valid-capture-contended.md),
 [rules-9](bug-rules-9-removed-limit-keeps-usage.md),
@@ -201,6 +190,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [capacity-1](bug-capacity-1-gateway-overload-collapses.md),
 [capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
+[heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
+[heads-5](bug-heads-5-verify-passes-below-reported-block.md),
 [history-1, checkpoint drops deferred](bug-history-1-checkpoint-drops-deferred-actors.md),
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
 [independent-2](bug-independent-2-foreign-history-pays-twice.md),
@@ -216,7 +207,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [listed-4](bug-listed-4-restore-from-a-copy-fences-nothing.md),
 [migration-7](bug-migration-7-lagging-replica-halts-upgrade.md),
 [parsers-1](bug-parsers-1-halt-closes-http2-uploads.md),
+[production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-5](bug-readers-5-unconfirmed-import.md),
+[rules-6](bug-rules-6-contested-key-never-resolves.md),
 [runbooks-1](bug-runbooks-1-edited-settlement-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
@@ -224,11 +217,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [scopes-4](bug-scopes-4-wrong-leg-index.md),
 [scopes-10](bug-scopes-10-tenant-redirects-old-refund.md),
 [scopes-11](bug-scopes-11-tenant-blocks-old-refunds.md),
+[scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
 [seals-3](bug-seals-3-restored-ledger-unrestorable-without-checkpoint.md),
 [seeds-1](bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md),
 [senders-1](bug-senders-1-edited-row-after-interrupted-import.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
+[sweep-6](bug-sweep-6-latency-recovers-late.md),
+[upgrades-2](bug-upgrades-2-empty-node-copies-history-without-actors.md),
 [upgrades-3](bug-upgrades-3-imported-old-refund-is-paid-again.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md),
 [window-1](bug-window-1-overload-onset-causes-resends.md).
@@ -278,6 +274,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [callers-4b](bug-callers-4b-full-stderr-changes-exit-code.md),
 [callers-5](bug-callers-5-python-settlement-timestamp-raises.md),
 [callers-6](bug-callers-6-export-balances-fails-on-slow-link.md),
+[capacity-3](bug-capacity-3-bench-reports-violations-after-outage.md),
 [capacity-4](bug-capacity-4-short-halt-stops-loaded-gateway.md),
 [capacity-6](bug-capacity-6-unauthenticated-requests-are-unbounded.md),
 [capacity-7](bug-capacity-7-lookups-delay-balance-reads.md),
@@ -302,9 +299,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clients-18](bug-clients-18-close-account-rerun-never-finishes.md),
 [clients-19](bug-clients-19-abandoned-batches-bypass-memory-budget.md),
 [clocks-1](bug-clocks-1-slow-gateway-accepts-expired-token.md),
+[clocks-3](bug-clocks-3-audit-log-has-leader-clock.md),
 [clocks-4](bug-clocks-4-settlement-inherits-another-callers-denial.md),
 [clocks-5](bug-clocks-5-repeated-settlement-reveals-amount.md),
+[clocks-7](bug-clocks-7-backup-times-stay-ahead-after-correction.md),
 [clocks-10](bug-clocks-10-leader-clock-stops-restore-points.md),
+[clocks-11](bug-clocks-11-new-window-moves-block-time-ahead.md),
 [connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
 [connectors-2](bug-connectors-2-import-rerun-pays-refused-row.md),
 [connectors-3](bug-connectors-3-import-partial-with-low-role.md),
@@ -331,6 +331,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [digests-5](bug-digests-5-snapshot-copies-corrupt-balance.md),
 [digests-6](bug-digests-6-verified-block-sends-wrong-rounds.md),
 [disks-1](bug-disks-1-wrong-supply-backup-unrestorable.md),
+[earlier-1](bug-earlier-1-status-omits-changed-clickhouse-table.md),
 [edges-1](bug-edges-1-feed-page-never-returns.md),
 [edges-2](bug-edges-2-own-hosts-line-hides-ipv6-name.md),
 [edges-3](bug-edges-3-dead-name-expires-pins.md),
@@ -362,10 +363,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [frames-4](bug-frames-4-feed-pages-block-a-gateway-thread.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [heads-1](bug-heads-1-leader-change-halts-ledger-in-archive-outage.md),
-[heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
 [heads-3](bug-heads-3-read-error-deletes-only-id-index.md),
 [heads-4](bug-heads-4-backup-needs-overwrite-permission.md),
-[heads-5](bug-heads-5-verify-passes-below-reported-block.md),
 [heads-6](bug-heads-6-long-blocks-hide-pause-from-new-leader.md),
 [history-1, status overstates restorable](bug-history-1-status-overstates-restorable-block.md),
 [history-2](bug-history-2-lookup-mixes-two-holds.md),
@@ -409,8 +408,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [libraries-5](bug-libraries-5-go-error-after-commit.md),
 [libraries-7](bug-libraries-7-resend-unknown-refuses-then-commits.md),
 [libraries-8](bug-libraries-8-go-ended-context-is-invalid.md),
+[libraries-9](bug-libraries-9-merged-lookups-share-their-legs.md),
 [libraries-10](bug-libraries-10-python-settlement-raises-after-commit.md),
 [libraries-11](bug-libraries-11-aborted-partial-refund-refunds-everything.md),
+[libraries-12](bug-libraries-12-go-jsonv2-pays-under-another-id.md),
 [limits-2](bug-limits-2-node-file-exceeds-credential-size.md),
 [limits-7](bug-limits-7-deep-capture-chain-cannot-be-refunded.md),
 [limits-9](bug-limits-9-audit-pauses-commits.md),
@@ -434,6 +435,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [migration-4](bug-migration-4-restore-into-older-deployment-aborts.md),
 [migration-6](bug-migration-6-old-refunds-bypass-memory-budget.md),
 [migration-8](bug-migration-8-locked-ledger-starts-with-no-release.md),
+[migration-9](bug-migration-9-local-start-checks-first-min-block-interval.md),
 [migration-10](bug-migration-10-upgrade-extends-outdated-archive.md),
 [money-1](bug-money-1-message-completes-partial-row.md),
 [money-2](bug-money-2-followed-export-waits-after-restore.md),
@@ -473,13 +475,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [portals-4](bug-portals-4-closing-recipe-leaves-account-open.md),
 [portals-5](bug-portals-5-export-resends-pages-on-a-slow-link.md),
 [production-1](bug-production-1-two-failed-nodes-collapse-throughput.md),
-[production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-1](bug-readers-1-respelled-settlement-key.md),
 [readers-2](bug-readers-2-rows-without-an-amount.md),
 [readers-3](bug-readers-3-namespace-cannot-import-settlements.md),
 [readers-6](bug-readers-6-import-exits-0-with-unpaid-rows.md),
 [readers-8](bug-readers-8-memo-after-semicolon-is-formula.md),
 [readers-9](bug-readers-9-split-number-before-last-amount.md),
+[readers-10](bug-readers-10-reversed-statement-period-accepted.md),
 [readers-13](bug-readers-13-lookup-of-lost-payment-hangs.md),
 [readers-14](bug-readers-14-abandoned-lookups-leak-memory.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
@@ -509,7 +511,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-24](bug-reports-24-http2-window-fails-go-batches.md),
 [reports-25](bug-reports-25-http2-ignores-expect-continue.md),
 [reports-26](bug-reports-26-stopping-gateway-truncates-replies.md),
+[reports-27](bug-reports-27-date-with-time-zone-is-read-as-utc.md),
 [reports-28](bug-reports-28-busy-http2-connection-is-evicted.md),
+[reports-29](bug-reports-29-openapi-permits-empty-lookup-id.md),
 [reports-30](bug-reports-30-failed-retire-cannot-be-repeated.md),
 [reports-31](bug-reports-31-long-url-closes-http2-connection.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
@@ -526,13 +530,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [review-4](bug-review-4-needed-node-follows-although-it-keeps-up.md),
 [review-5](bug-review-5-audit-skips-slow-node.md),
 [review-6](bug-review-6-bench-ignores-timeout.md),
+[round-trip-of-an-outage](bug-sweep-round-trip-of-an-outage.md),
 [rounds-1](bug-rounds-1-digest-request-to-failed-sibling.md),
 [rounds-2](bug-rounds-2-three-hops-per-round.md),
 [rounds-3](bug-rounds-3-stalling-follower-delays-payments.md),
 [rules-1](bug-rules-1-large-family-halts-ledger.md),
 [rules-2](bug-rules-2-family-lookup-exhausts-memory.md),
 [rules-3](bug-rules-3-count-limit-under-old-rules-ends-ledger.md),
-[rules-6](bug-rules-6-contested-key-never-resolves.md),
 [rules-7](bug-rules-7-refusals-exhaust-all-replicas.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
@@ -547,7 +551,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [scopes-9](bug-scopes-9-scoped-feed-scan-delays-payments.md),
 [scopes-12](bug-scopes-12-cancel-of-ledger-id-answers-cancelled.md),
 [scopes-13](bug-scopes-13-cancel-reveals-hidden-outcome.md),
-[scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
 [seals-1](bug-seals-1-plain-bootstrap-founds-refused-restore.md),
 [seals-2](bug-seals-2-one-unmounted-node-halts-restart.md),
 [seals-6](bug-seals-6-leader-deletes-tails-of-outdated-copy.md),
@@ -584,8 +587,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-2](bug-sweep-2-late-replica-with-one-sibling-keeps-its-clients.md),
 [sweep-3](bug-sweep-3-new-digests-postpone-the-resend.md),
 [sweep-5](bug-sweep-5-simulated-operator-omits-a-loss.md),
-[round-trip-of-an-outage](bug-sweep-round-trip-of-an-outage.md),
-[sweep-6](bug-sweep-6-latency-recovers-late.md),
 [sweep-7](bug-sweep-7-move-check-cannot-read-a-diverged-node.md),
 [sweep-8](bug-sweep-8-verification-batch-exceeds-the-log-queue.md),
 [sweep-9](bug-sweep-9-joining-node-keeps-foreign-entries.md),
@@ -614,7 +615,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
 [upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
 [upgrades-1](bug-upgrades-1-halted-ledger-with-two-senders.md),
-[upgrades-2](bug-upgrades-2-empty-node-copies-history-without-actors.md),
 [voters-1](bug-voters-1-full-disks-fence-running-majority.md),
 [voters-2](bug-voters-2-handover-goes-to-stale-leader.md),
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),

@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** A six-core gateway of 0.5.0 answers 48,000 requests/s, and all nodes pause for 2 s. From 8 to 20 s later, it answered 6 to 53% of that rate. At 15,000 requests/s, it recovers. With the new HTTP/2 server, it recovered in two runs of two, while 0.5.0 failed on the same machine. Higher rates were not tried.
 
-**Cause**, as read. After the token lease expires, each request queues for `fetch_lock`, which passes one waiter per wake-up. While one waits, the renewal's `try_lock_owned` fails, so the lease expires again. That lock remains, so the bug stays open: the faster server may only have raised its threshold.
+**Cause**, as read. After the token lease expires, each request queues for `fetch_lock`, which passes one waiter per wake-up. While one waits, the renewal's `try_lock_owned` fails, so the lease expires again.
 
 **Fix.** `SharedCall` replaces `fetch_lock` and `config_read_time`: one task makes the call, and a `watch` channel wakes all waiters. A counter replaces the renewal's lock.
 A lease still starts before its barrier, an unknown token is still rejected only by a fetch that started after its request, and revoked callers are still closed before the lease is extended.

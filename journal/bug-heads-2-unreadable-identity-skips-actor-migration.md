@@ -1,6 +1,6 @@
 # heads-2: A read error of `identity` at the upgrade halts a ledger of 0.5.0
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester `heads`, a model, before the release of 0.6.0.
 

@@ -1,6 +1,6 @@
 # heads-5: `backup verify` passes below a reported block
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester `heads`, a model, in the fix of [seals-8](bug-seals-8-verify-accepts-missing-tail-or-point.md).
 

@@ -1,6 +1,6 @@
 # production-2: A rolling restart at 60% of the capacity delays payments by seconds
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that tested 0.4.0 under load.
 

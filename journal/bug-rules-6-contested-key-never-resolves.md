@@ -1,6 +1,6 @@
 # rules-6: A batch with five different requests under one settlement key never finishes
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that tested 0.5.0. The tester `parents` of 0.6.0, also a model, found it again as parents-3, with the same trigger and cause. About 1 in 1,000 of its random batches with few keys hit it.
 

@@ -17,3 +17,5 @@ Filtering the replies instead would have needed the record in each sibling's dec
 **Cost.** Such a cancel takes one more block. It concerns only credentials in `global` that may not read all accounts. Blocks of earlier rules keep their results.
 
 **Tests.** `test_cancel_reveals_no_hidden_outcome`, and `cancel_gets_only_the_details_that_its_scope_may_read`.
+
+**A regression of the fix,** found by the expected failure of tenants-1. A settlement whose ID collided with another payment's was checked against that payment, and got `account_not_permitted`. It gets `id_conflict` again.

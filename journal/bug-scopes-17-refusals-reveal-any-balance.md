@@ -1,6 +1,6 @@
 # scopes-17: Refusals reveal the balance of an unreadable account
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that tested 0.5.0.
 

@@ -1,6 +1,6 @@
 # upgrades-2: A node that starts empty at the upgrade keeps history without actors
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester `upgrades`, a model, before the release of 0.6.0.
 

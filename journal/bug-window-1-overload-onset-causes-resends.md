@@ -15,4 +15,4 @@ transfers its leadership. Clients resend skipped batches and leave one node, and
 It also helps [capacity-2](bug-capacity-2-slow-nodes-lower-admission.md)'s long overload. But the backlog of ties-1 drained later, and p99 after two failures rose from 1.8 to 2.0 s in one seed of two.
 The next attempt should apply it only after 2 s of backlog, and not beside an append window.
 
-**Test.** `capacity_equals_that_of_default_blocks_at_twice_the_load` is back in its form of 0.5.0, and its seed has 1.12. No test shows the remaining seeds.
+**Test.** `capacity_equals_that_of_default_blocks_at_twice_the_load` is back in its form of 0.5.0, and its seed has 1.12. An expected failure tries up to 128 seeds.

@@ -49,7 +49,7 @@ A lane has at most one job in flight, but `ArchiveRead` has up to 16, of one rea
 | `IdCheck` | The ID check of a flush, in memory | 0 |
 | `Compute` | One later round of the current block, for each shard that is ready | 5 |
 | `Query` | Reads of accounts for clients, and of entries for siblings | 5 |
-| `Recovery` | Opening shards, applying effects and writing received snapshots ([why](recovery-speed.md#recovery-beside-a-saturated-core)) | 0 |
+| `Recovery` | Opening shards, applying effects and writing received snapshots ([why](recovery-speed.md#recovery-beside-a-saturated-core)) | 5 |
 | `Demand` | The first demands of a block | 7 |
 | `ColdIdCheck` | The ID check of IDs that need a read | 10 |
 | `HistoryQuery` | Lookups and exports for clients, and the sampled ID search | 10 |

@@ -68,7 +68,7 @@ slowly growing queue raises without bound.
 - Flow control has 42 constants instead of 80. Six are the window's, and 14 pace frames. Charging a frame's cost to the credit could replace most of those.
 - `test_commit_rate_recovers_after_repeated_stalls` is still intermittent on a machine with a load average of 100 to 280. Four of six runs failed, at 28 to 54% of the offered rate.
   Four runs of a copy that samples each thread had 105 to 139%, with a busy core throughout. No failing run has a trace.
-- `test_emptied_node_becomes_ready_near_capacity` failed without the halved budget, until [recoveries got priority](recovery-speed.md#recovery-beside-a-saturated-core).
+- `test_emptied_node_becomes_ready_near_capacity` failed without the halved budget, until [recoveries flushed their own history](recovery-speed.md#recovery-beside-a-saturated-core).
 
 ## Rules beside the window
 

@@ -50,7 +50,7 @@ Each row is one run from the same stored ledger of 1.75 GiB, offered 400,000/s o
 | Those three, with niceness 0 | 25 s | 156,000/s |
 | The flush and such requests, with niceness 0 | 21 s | 172,000/s |
 
-**The flush and niceness 0 were kept.** The window admits what the blocks then finish, so load yields only where a core is short.
+**The flush was kept.** Niceness 0 is in `5712fe11`, and was withdrawn for the costs below. The window admits what the blocks then finish, so load yields only where a core is short.
 The first guess was that one block per request and round trip limited the second phase. Larger requests and earlier results gained nothing.
 
 Not built: a lower credit during a recovery. A window's rate is only a lower bound of the capacity, so any fraction of it would also limit a cluster with idle cores.
@@ -63,6 +63,6 @@ With the [limit on blocks](catch-up.md#sources-that-yield-to-their-own-blocks) t
 - **Siblings on the same core.** `test_commit_rate_recovers_after_repeated_stalls` had 85 to 128% of the offered rate in five runs on a busy machine, and one failed with a gap of 5.6 s, which has no trace.
   Six traced copies at a fixed 445,000/s had 69 to 124%, and gaps of 1.0, 1.0, 1.0, 1.3, 2.5 and 3.3 s. The 3.3 s were those in which the restarted node replayed its log, so its four threads probably starved the rounds.
   The 2.5 s came long after the recovery. No run had niceness 5 for comparison. A value between the two is the next thing to try.
-- **Moves** share the lane, so they now precede the rounds of their destination. That was not measured. A lane of their own would avoid it.
+- **Moves** share the lane, so they preceded the rounds of their destination. That was not measured. A lane of their own would avoid it.
 
 The first version of `recovery_of_a_restarted_node_does_not_wait_for_the_background_lane` passed without the flush, because an outage of 12 s fitted into the backlog. After 30 s, the node needs 10 s with it, and over 40 s without.

@@ -246,9 +246,9 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `capacity_equals_that_of_default_blocks_at_twice_the_load` | The expected failure over 128 seeds became a passing test of seed 0, identical to that of `14d9c165`. | **Weaker, and passes by its seed.** The bounds are unchanged, and seed 8 of twelve still misses them. [window-1](bug-window-1-overload-onset-causes-resends.md) is partly open, and has lost its expected failure. |
+| `capacity_equals_that_of_default_blocks_at_twice_the_load` | The expected failure over 128 seeds became a passing test of seed 0, identical to that of `14d9c165`. | **Weaker, and passes by its seed.** The bounds are unchanged, and seed 8 of twelve still misses them. [window-1](bug-window-1-overload-onset-causes-resends.md) is partly open, so its expected failure was then restored beside that test. |
 | `test_saturated_links_of_12_nodes` | No longer an expected failure of window-2, and identical to that of `14d9c165`. | Stricter for the gap: 2 s instead of 4 s. **Weaker** for the rate: 90% of the links' capacity is no longer required. Only a new simulation bounds it, at about 70%. |
-| `test_saturated_gateway_commits_in_bounded_memory_after_a_halt`, added in this range | `6e49f5a6` shortened the load from 25 to 16 s, and requires each payment within 8 s, instead of two before the load ends. `0dcc241c` replaced the load's payments by reads. | **Weaker: a fault test's workload and timing changed,** with no recorded reason. It no longer has the single payments of [capacity-1](bug-capacity-1-gateway-overload-collapses.md). If `h2load` exits early, it sends no payment, and passes. |
+| `test_saturated_gateway_commits_in_bounded_memory_after_a_halt`, added in this range | `6e49f5a6` shortened the load from 25 to 16 s, and requires each payment within 8 s, instead of two before the load ends. `0dcc241c` replaced the load's payments by reads. | **Weaker: a fault test's workload and timing changed,** with no recorded reason. It no longer has the single payments of [capacity-1](bug-capacity-1-gateway-overload-collapses.md). It would have passed after an early exit of `h2load`, which is now an error. |
 | `bench`'s check of expiries, and its cases `late expiry` and `has not expired` | An expiry is late only after 5 s and three earlier blocks in which it was due (capacity-3). Blocks with 2,048 or more expiries in a shard do not count. | **Weaker** by those blocks. While every block has that many, no delay is a violation, although a shard's limit is higher with under 64 shards. Early expiries and late captures are checked as before. |
 | `long_turn_sheds_only_the_busy_token_until_its_end`, `busy_thread_with_short_turns_sheds_nothing` | Deleted with the shedder of reads. `only_a_lasting_queue_limits_a_busy_token` and two system tests cover its replacement. | **Weaker:** the unit tests supply the measurements, so none drives the timer probe, or shows that a thread with short turns measures no queue. |
 | The case `endless block` of `invalid_frame_ends_the_connection` | Sends 16 MiB instead of 64 KiB, because closing the connection at that size was the bug reports-31. | **Weaker** bound on the bytes read, by design. The code buffers no more, which no test asserts. A new test requires 431 below the bound. |

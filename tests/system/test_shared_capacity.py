@@ -124,6 +124,7 @@ def test_saturated_gateway_commits_in_bounded_memory_after_a_halt():
     token = cluster.create_token("reader", "read")
     gateway = start_one_core_gateway(cluster)
     load = start_h2load(cluster, token, "/v1/accounts/7", "-D", 16, "-t", 2, "-c", 200, "-m", 5000)
+    start_time = time.monotonic()
     time.sleep(2)
     cluster.signal_nodes(signal.SIGSTOP, 1)
     time.sleep(2)
@@ -134,6 +135,7 @@ def test_saturated_gateway_commits_in_bounded_memory_after_a_halt():
         print(f"{seconds:.1f} s")
         message = f"another token's payment got status {status} after {seconds:.1f} s"
         check_promise(status == 201 and seconds < 8, message)
+    require_condition(time.monotonic() - start_time > 15, "h2load has exited early")
     peak_mib = read_kibibytes(f"/proc/{gateway.pid}/status", "VmHWM") >> 10
     print(f"{peak_mib} MiB;", *re.findall("status codes.*", read_log("h2load")))
     check_promise(peak_mib < 1000, f"the gateway took {peak_mib} MiB")

@@ -57,8 +57,8 @@ impl WorkerPool {
                 Lane::Demand => (worker_count, 7),
                 Lane::IdCheck => (worker_count, 0),
                 Lane::Compute | Lane::Query | Lane::Transfer => (worker_count, 5),
-                // Redundancy comes before throughput. Snapshot transfers wait for the archive.
-                Lane::Recovery => (worker_count.max(4), 0),
+                // Snapshot transfers wait for the archive.
+                Lane::Recovery => (worker_count.max(4), 5),
                 // Their threads mostly wait for the network.
                 Lane::Archive | Lane::ArchiveMaintenance => (4, 10),
                 Lane::ArchiveRead => (MAX_ARCHIVE_READ_JOB_COUNT, 10),

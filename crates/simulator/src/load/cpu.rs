@@ -16,9 +16,8 @@ impl Thread {
     /// Returns Linux's weight for the niceness that the server gives the thread: 0, 5, 7 or 10.
     fn get_weight(self) -> f64 {
         match self {
-            Self::EventLoop
-            | Self::Lane(Lane::Log | Lane::Sequencer | Lane::IdCheck | Lane::Recovery) => 1024.0,
-            Self::Lane(Lane::Compute | Lane::Query) => 335.0,
+            Self::EventLoop | Self::Lane(Lane::Log | Lane::Sequencer | Lane::IdCheck) => 1024.0,
+            Self::Lane(Lane::Compute | Lane::Query | Lane::Recovery) => 335.0,
             Self::Lane(Lane::Demand) => 215.0,
             Self::Lane(_) => 110.0,
         }

@@ -146,9 +146,20 @@ fn change_of_the_setting_gives_no_window_a_second_allowance() {
 
 #[test]
 fn capacity_equals_that_of_default_blocks_at_twice_the_load() {
+    check_capacity_at_twice_the_load(0);
+}
+
+/// window-1. About one seed in twelve shows it.
+#[test]
+#[should_panic(expected = "early cuts commit under 90%")]
+fn known_bug_capacity_equals_that_of_default_blocks_at_twice_the_load_in_every_seed() {
+    (0..128).for_each(check_capacity_at_twice_the_load);
+}
+
+fn check_capacity_at_twice_the_load(seed: u64) {
     let [default, early] = [DEFAULT_BLOCK_INTERVAL, MIN_INTERVAL].map(|interval| {
         let mut simulation =
-            LoadSimulation::new(&create_parameters(1, 20.0, DEFAULT_BLOCK_INTERVAL), 0);
+            LoadSimulation::new(&create_parameters(1, 20.0, DEFAULT_BLOCK_INTERVAL), seed);
         simulation.set_min_block_interval(interval);
         simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, 0.5 * NODE_CAPACITY));
         simulation.run_step(Duration::from_secs(2));
@@ -157,5 +168,6 @@ fn capacity_equals_that_of_default_blocks_at_twice_the_load() {
         simulation.run_step(Duration::from_secs(3));
         (latency, simulation.run_step(Duration::from_secs(5)).callers[0].committed_rate)
     });
-    assert!(early.0 < NORMAL_LATENCY / 5 && early.1 >= 0.9 * default.1, "{early:?}, {default:?}");
+    assert!(early.0 < NORMAL_LATENCY / 5, "{early:?}, {default:?}");
+    assert!(early.1 >= 0.9 * default.1, "early cuts commit under 90%: {early:?}, {default:?}");
 }
