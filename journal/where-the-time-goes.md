@@ -166,3 +166,51 @@ At 1.5M/s, the first region was cut off for 25 s with the sequencer's leader. It
 
 The sockets' threads spent about 0.5% of a machine in P-384 arithmetic. Every connection verified its remote's certificate again every 5 s, which takes over 1 ms.
 It now does so once, and again only after the trusted authorities have changed or the certificate has expired.
+
+## Fifth table: `d72a111d`
+
+This has [a shorter chain of rounds](round-chain.md), [cheaper execution](execution-cpu.md), [exports](stored-exports.md) and [gateways](gateway-cost.md), [load shedding](load-shedding.md) and [the append window](append-window.md).
+Half of the load is over HTTP, and callers use all rows. These VMs were slower than those of the fourth table, so `5fbb0534` also ran on them, minutes later. Each column is one run of 60 s.
+The new commit's runs had no violation. The other's verification was cut off.
+
+| | 1M/s | 2.5M/s | `5fbb0534` at 2.5M/s | Limit |
+| --- | --- | --- | --- | --- |
+| Committed per second | 997,000 | 1.42M | 1.75M | 10M |
+| A write, median; slowest 1% | 276; 537 ms | 11; 35 s | 5.8; 29 s | 150; 260 ms |
+| A balance read | 56; 222 ms | 0.2; 5.3 s | | 3 ms |
+| The cut arrives: half, 90%, last | 6, 7, 11 | 7, 12, 27 | 4, 8, 13 | |
+| First demands | 18, 28, 35 | 676, 910, 1,030 | 103, 336, 545 | |
+| Settlements' demands | 22, 35, 44 | 846, 1,056, 1,196 | 270, 510, 607 | |
+| First grants | 42, 62, 72 | 903, 1,177, 1,217 | 339, 580, 637 | |
+| Last round | 63, 99, 104 | 1,009, 1,284, 1,299 | 399, 618, 706 | |
+| Finished | 83, 132, 258 | 1,018, 1,322, 1,342 | 436, 702, 844 | |
+| Of 80 cores: executing; the nodes' other threads; tunnels and kernel; hosts; idle | 8.7, 20, 11.4, 6.1, 34 | 14.6, 25, 14.4, 8.1, 18 | 18.1, 28, 14.9, 3.1, 15.6 | |
+
+At 1M/s, one node finished last in 94% of the blocks. The hosts took up to half of a single node's time.
+
+**No gain in throughput shows on these machines, and a loss is not excluded.** The new commit's hosts took 8.1 cores instead of 3.1, which may explain its lower rate.
+But its blocks also queued for twice as long, and it sent each payment 1.07 times, so the changes to the window are a suspect. Deciding that needs alternating runs.
+
+On another set, whose hosts took 9 to 10 cores, 1M/s for 35 s had a write p99 of 573 ms with `5fbb0534`, and 5.6 s with nearly the new commit. A few percent of the writes waited, from the moment when two nodes were substituted.
+The guess is that their siblings' credit grew too slowly. Two runs on a third set, one of them with induced stalls, had 397 and 602 ms. This is unexplained.
+
+### What stands in the way
+
+| Target | Measured | Obstacle |
+| --- | --- | --- |
+| 2.5M/s, sustained | 1.4M to 2.0M/s when overloaded; 1M/s misses the reads' p99 of 100 ms | CPU time. A write takes 22 to 28 us over five rows, and 7 to 10 more in tunnels and the kernel. 80 cores permit 32 us in all, with no slack, and the slowest node of a row saturates while a fifth of the cores idle. |
+| A block in 100 ms at 1M/s | 50 ms on quiet hosts, before the shorter chain; 83 ms above; 119 and 226 ms on two other noisy sets | The hosts' stalls. Each round waits for its row's slowest node. |
+| 7 CPU-s/M on three local nodes | 11.7 to 12.5, from 13.5 at `5fbb0534` | No large item. At 13.5, execution had 37%, lookups and the feed 24%, sockets 10%, the loop 8%, history 8%, the ID check 7% and balance reads 5%. The largest function had 4%. Free execution would leave 8.5. |
+| `peak` no dearer than in 0.5.0 | 1.58, 1.34, 1.56 against 1.89, 1.28, 1.40 | Within the noise, but a tenth more is not excluded. Not traced. |
+
+### Thread priorities
+
+A script switched all nodes between three settings every 7 s, in one overloaded run on noisy VMs. Each figure is the mean of 15 s, whose standard error is about 0.08M/s.
+
+| Setting | Committed per second |
+| --- | --- |
+| Default | 1.51M |
+| Niceness 0 for `compute`, and 2 for `demand` | 1.75M |
+| `SCHED_IDLE` for lookups, history and the heap's population | 1.82M |
+
+That is the best lead, but it was not built: such short periods may only have deferred the lookups and flushes, and an idle thread can hold a shard's lock.
