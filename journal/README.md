@@ -183,6 +183,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
 [seals-5](bug-seals-5-second-restore-reuses-block-numbers.md),
 [snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
+[tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md),
 [tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md).
 
 ### Partly fixed

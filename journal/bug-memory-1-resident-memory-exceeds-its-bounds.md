@@ -19,3 +19,17 @@ The factor 1.5 is not explained. [failing-tests](failing-tests.md) has the trace
 - `test_memory_of_a_new_cluster_grows_only_by_its_cached_history` subtracts one byte per cached byte and allows 25%, as 0.4.0's test did.
   Its baseline is the sample at 10 s. The original baseline, at 40 s, showed the bug in only 2 of 6 runs.
 - `test_memory_of_3_new_nodes_grows_only_by_their_cached_history` does the same on three nodes, where the original failed in 1 of 6 runs. Memory grew from 597 to 1,500 MiB, and from 625 to 1,740.
+
+## Unflushed blocks, and the size of a cached write
+
+Once saturated links carried 116,000 payments/s instead of 72,000, `test_saturated_links_of_3_nodes` exceeded its memory bound in four of four runs. The memory per payment was that of 0.5.0, but more payments fit into the test's minute.
+The likely cause: a new node's memory rises until every shard has flushed once, which took up to 7.8M payments.
+
+| Change | Memory beyond the history after 60 s, MiB | The bound |
+| --- | --- | --- |
+| None | 1,005 to 1,023 | 919 to 946 |
+| Writes of 252 KiB instead of 256, which mimalloc rounds up to 320 | 890 to 925 | 882 to 954; two of five runs fail |
+| That, and a flush after half as many operations | 673 to 697 | 812 to 839 |
+
+Only the earlier flush was kept. It doubles the number of flushes and of first index runs, which the figures of `d72a111d` do not include.
+The smaller write is the next fix to make: in one run each, it lowered twelve overloaded nodes from 5,564 to 2,860 MiB, and three from 2,838 to 1,702. The slowest memory test has not run with it.

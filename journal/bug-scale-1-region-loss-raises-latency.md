@@ -10,7 +10,7 @@ With [one window per node](one-controller.md), at 1.5M/s and half over HTTP, the
 
 **Cause.** That of the loss was not traced, and probably was the budget of 0.5.0. That of the return is inferred: its 8 s are those in which the two rows copied their blocks, and two of the three sources were already 80% busy.
 
-**Fix.** [A source limits the transfers](catch-up.md#sources-that-yield-to-their-own-blocks) that delay its own blocks. That lowered the return's highest latency from 1.15 to 0.73 s in the load model. It has not run on twenty machines.
+**Fix.** [A source limits the transfers](catch-up.md#sources-that-yield-to-their-own-blocks) that delay its own blocks. That lowered the return's highest latency from 1.15 to 0.73 s in the load model. Its one run on twenty machines shows nothing, because [tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md) preceded the fault.
 
 **Cost.** Beside saturated sources, a region that was away for 25 s can need 20 s to catch up, instead of 9 s. That is computed from the guaranteed rate.
 

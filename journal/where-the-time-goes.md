@@ -194,11 +194,29 @@ But its blocks also queued for twice as long, and it sent each payment 1.07 time
 On another set, whose hosts took 9 to 10 cores, 1M/s for 35 s had a write p99 of 573 ms with `5fbb0534`, and 5.6 s with nearly the new commit. A few percent of the writes waited, from the moment when two nodes were substituted.
 The guess is that their siblings' credit grew too slowly. Two runs on a third set, one of them with induced stalls, had 397 and 602 ms. This is unexplained.
 
+### A region, and two other mixes
+
+These ran on a fifth set of VMs, once each, with no violation and no `unknown` write. None was sustained.
+
+| Run | Committed per second | Writes: median; p99; highest | Cores taken by the hosts: of the nodes' 80; of the generators' 40 |
+| --- | --- | --- | --- |
+| `national`, 1.5M/s for 80 s; the first region is cut off from second 15 to 40 | 1.49M | 0.6; 10.8; 20 s | 4.7; 14.9 |
+| Hot holds, 750,000/s for 30 s | 722,000 | 261; 475; 1,851 ms | 5.9; 5.3 |
+| Many refunds, 750,000/s for 30 s | 720,000 | 268; 831; 1,851 ms | 4.5; 4.5 |
+
+The first run does not show the cost of the fault: its p99 had reached 5.7 s before it, on half idle nodes. Two generators had lost five of their eight cores, but the others also had a p99 of 7 to 9 s.
+That is the same pattern as the unexplained run above, so it is an open bug, [tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md). Commits never paused for over 0.6 s.
+
+The mixes are the generator of `national` with other shares, which no change was tuned to. 750,000/s is about half of what `national` commits on such VMs.
+Hot holds: 36% holds, all on the 19 pools, which have ten times the funds; 32% captures, 2% voids, 8% merchant payments and 7% between wallets.
+Many refunds: 20% refunds, 29.5% merchant payments and 2% between wallets. Both kept up with the load, and used 19 and 23 of the nodes' cores.
+
 ### What stands in the way
 
 | Target | Measured | Obstacle |
 | --- | --- | --- |
 | 2.5M/s, sustained | 1.4M to 2.0M/s when overloaded; 1M/s misses the reads' p99 of 100 ms | CPU time. A write takes 22 to 28 us over five rows, and 7 to 10 more in tunnels and the kernel. 80 cores permit 32 us in all, with no slack, and the slowest node of a row saturates while a fifth of the cores idle. |
+| No payment over 2 s through a region's loss and return | 4.8 s at `5fbb0534`; 20 s above | tail-1, and the catch-up from busy sources ([scale-1](bug-scale-1-region-loss-raises-latency.md)) |
 | A block in 100 ms at 1M/s | 50 ms on quiet hosts, before the shorter chain; 83 ms above; 119 and 226 ms on two other noisy sets | The hosts' stalls. Each round waits for its row's slowest node. |
 | 7 CPU-s/M on three local nodes | 11.7 to 12.5, from 13.5 at `5fbb0534` | No large item. At 13.5, execution had 37%, lookups and the feed 24%, sockets 10%, the loop 8%, history 8%, the ID check 7% and balance reads 5%. The largest function had 4%. Free execution would leave 8.5. |
 | `peak` no dearer than in 0.5.0 | 1.58, 1.34, 1.56 against 1.89, 1.28, 1.40 | Within the noise, but a tenth more is not excluded. Not traced. |
