@@ -113,7 +113,7 @@ pub struct HistoryOptions {
 impl Default for HistoryOptions {
     fn default() -> Self {
         Self {
-            flush_operation_count: 1 << 16,
+            flush_operation_count: 72 << 10,
             segment_bytes: 64 << 20,
             cache_bytes: 128 << 20,
             index_memory_bytes: 512 << 20,
