@@ -16,6 +16,6 @@ It is probably a regression after `5fbb0534`. So may be the lower rate in an ove
 - A false start of the append window.
 - [Load shedding](load-shedding.md), which may take a stalled thread or a waiting node for an overload.
 
-**Next.** Alternate both commits on one set of VMs, with and without gateways, and record `mergeledger_admission_limit` and the 429 responses.
+**Question for twenty VMs.** Do `5fbb0534` and `96e4120c` differ in the tail at 1M/s, or in the overloaded rate, when they alternate on one set of VMs? If so, do the writes wait for credit or after a 429?
 
 **Test.** None: stopping four nodes and a gateway for 35% of the time did not reproduce it.
