@@ -51,15 +51,18 @@ def test_date_with_a_time_zone_is_not_read_as_utc():
         check_promise(parse_time(actual) == parse_time(expected), message)
 
 
-@pytest.mark.known_bug("reports-11")
-def test_partial_refund_of_a_generated_java_client_commits():
+def test_openapi_document_has_no_optional_array_that_rejects_an_empty_one():
     """The Java client of openapi-generator sends an unset array as an empty one."""
-    cluster = start_small_ledger({7: 1, 8: 0})
-    cluster.commit_operations([build_transfer(7, 8, id="order")])
-    body = {"amount": "1", "legs": []}
-    status, reply = cluster.send_request("/v1/payments/order/refunds", body, key="return")
-    require_condition(status in (201, 400), f"expected status 201 or 400, got {status} {reply}")
-    check_promise(status == 201, f"{body} got status {status} {reply}")
+    schemas = start_small_ledger({7: 0}).fetch_json("/openapi.json")["components"]["schemas"]
+    require_condition("legs" in schemas["RefundRequest"]["properties"], "a refund has no legs")
+    fields = [
+        f"{variant.get('title', name)}.{field}"
+        for name, schema in schemas.items()
+        for variant in schema.get("oneOf", [schema])
+        for field, value in variant.get("properties", {}).items()
+        if value.get("minItems") and field not in variant.get("required", [])
+    ]
+    check_promise(not fields, f"a generated client sends {fields} as empty arrays, and gets 400")
 
 
 def test_openapi_document_excludes_a_rejected_lookup_id():

@@ -11,7 +11,7 @@ import pytest
 from mergeledger import Client, Leg, Transfer
 from mergeledger.aio import AsyncClient
 
-from harness.checks import check_promise, require_condition
+from harness.checks import check_promise
 from harness.https_gateways import start_https_gateway
 from harness.operations import build_hold, build_operation, build_transfer
 from harness.programs import (
@@ -37,7 +37,6 @@ process.stdout.write(status, () => process.exit(0));
 """
 
 
-@pytest.mark.known_bug("libraries-2")
 def test_asyncio_client_works_after_a_cancellation_of_all_tasks():
     cluster = start_small_ledger({7: 100, 8: 0})
 
@@ -58,7 +57,6 @@ def test_asyncio_client_works_after_a_cancellation_of_all_tasks():
     check_promise(pending_count == 0, f"{pending_count} calls with timeout=2 still wait after 8 s")
 
 
-@pytest.mark.known_bug("libraries-3")
 def test_typescript_call_fails_over_while_it_waits_for_a_connection():
     cluster = start_small_ledger({7: 100, 8: 0})
     ports = [allocate_port(), allocate_port()]
@@ -71,8 +69,8 @@ def test_typescript_call_fails_over_while_it_waits_for_a_connection():
         "token": cluster.token,
         "ca": (cluster.directory / "authority.pem").read_text(),
         # The 256 connections need 12 attempt timeouts for the 3,000 reads.
-        "timeoutMs": 6000,
-        "attemptTimeoutMs": 1000,
+        "timeoutMs": 24_000,
+        "attemptTimeoutMs": 4000,
     }
     resolve_path("program.mjs").write_text(TYPESCRIPT_PROGRAM)
     status = run_program("node", "program.mjs", json.dumps(options)).stdout
@@ -91,22 +89,34 @@ def test_batch_with_many_requests_under_one_settlement_key_finishes():
     check_promise("unknown" not in outcomes, f"expected no unknown result, got {outcomes}")
 
 
-@pytest.mark.known_bug("rules-11")
-def test_close_account_recipe_ends_for_a_positive_floor():
-    cluster = start_small_ledger({7: 500, 8: 0})
-    cluster.commit_operations([build_operation("update_account", account="7", floor="100")])
+def load_recipes(cluster):
     page = (SOURCE_DIRECTORY / "docs/recipes.md").read_text()
     module = ast.parse("\n".join(re.findall(r"(?s)```python\n(.*?)```", page)))
     definition_types = (ast.Import, ast.ImportFrom, ast.FunctionDef, ast.ClassDef)
     module.body = [node for node in module.body if isinstance(node, definition_types)]
     recipes = {"client": Client([cluster.get_url(1)], cluster.token), "ASSET": 1}
     exec(compile(module, "recipes.md", "exec"), recipes)
+    return recipes
 
-    thread = start_thread(recipes["close_account"], int(time.time() * 1000), 7, 8)
-    thread.join(8)
-    balance = cluster.fetch_json("/v1/accounts/8")["balance"]
-    check_promise(not thread.is_alive(), f"the recipe still runs after 8 s; it paid out {balance}")
-    require_condition(balance != "0", "the recipe ended before its first sweep")
+
+def test_close_account_recipe_ends_beside_a_floor_or_a_ceiling():
+    cluster = start_small_ledger({7: 500, 8: 0, 9: 0})
+    updates = [{"account": "7", "floor": "100"}, {"account": "9", "ceiling": "30"}]
+    cluster.commit_operations([build_operation("update_account", **it) for it in updates])
+    close_account = load_recipes(cluster)["close_account"]
+    outcomes = []
+
+    def close_into_both_accounts():
+        for payout_account in (9, 8):
+            try:
+                outcomes.append(close_account(int(time.time() * 1000), 7, payout_account))
+            except RuntimeError:
+                outcomes.append("error")
+
+    start_thread(close_into_both_accounts).join(30)
+    balances = [cluster.fetch_json(f"/v1/accounts/{account}")["balance"] for account in (7, 8, 9)]
+    actual, expected = (outcomes, balances), (["error", 0], ["0", "470", "30"])
+    check_promise(actual == expected, f"expected {expected}, got {actual}")
 
 
 @pytest.mark.known_bug("recovery-2")

@@ -1,10 +1,9 @@
 import { isIPv4 } from "node:net";
 import { setTimeout } from "node:timers/promises";
 
-import { buildConnector, Pool } from "undici";
-
 import { ApiError, CertificateError, UnavailableError } from "./errors.js";
 import { convertFields } from "./json.js";
+import { ConnectError, ConnectionPool } from "./pool.js";
 
 const FIRST_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
@@ -23,22 +22,12 @@ export interface Request<Reply> {
   mayApply?: boolean;
 }
 
-/** The attempt got no connection, so it has sent nothing. */
-class ConnectError extends Error {
-  readonly isUntrusted: boolean;
-
-  constructor(cause: NodeJS.ErrnoException) {
-    super(cause.message, { cause });
-    this.isUntrusted = /CERT|UNABLE_TO_VERIFY/.test(cause.code ?? "");
-  }
-}
-
 /** Sends idempotent requests, with retries and failover. */
 export class Transport {
   /** The newest block in any reply, or 0. */
   newestBlock = 0;
   readonly #urls: URL[];
-  readonly #pools: Pool[];
+  readonly #pools: ConnectionPool[];
   readonly #headers: Record<string, string>;
   #urlIndex: number;
   #isClosed = false;
@@ -52,13 +41,8 @@ export class Transport {
     if (urls.length === 0) throw new RangeError("urls must have at least one entry");
     if (!/^[ -~]*$/.test(token.trim()))
       throw new RangeError("token must consist of printable ASCII characters");
-    const openSocket = buildConnector({ ca, allowH2: false, timeout: attemptTimeoutMs });
-    const connect: buildConnector.connector = (options, callback) =>
-      openSocket(options, (error, socket) =>
-        error ? callback(new ConnectError(error), null) : callback(null, socket),
-      );
     this.#urls = urls.map(parseUrl);
-    this.#pools = this.#urls.map((url) => new Pool(url.origin, { connect, connections: 256 }));
+    this.#pools = this.#urls.map((url) => new ConnectionPool(url.origin, attemptTimeoutMs, ca));
     this.#urlIndex = Math.floor(Math.random() * urls.length);
     this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
   }
@@ -112,17 +96,14 @@ export class Transport {
     throw new UnavailableError(`no answer before the timeout; last failure: ${failure}`);
   }
 
-  async #sendAttempt(index: number, { path, body, deadline, waitMs = 0 }: Request<never>) {
-    const timeoutMs = Math.min(this.attemptTimeoutMs + waitMs, deadline - performance.now());
-    const response = await this.#pools[index].request({
+  #sendAttempt(index: number, { path, body, deadline, waitMs = 0 }: Request<never>) {
+    const options = {
       method: body === undefined ? "GET" : "POST",
       path: this.#urls[index].pathname.replace(/\/+$/, "") + path,
       headers: this.#headers,
       body,
-      signal: AbortSignal.timeout(Math.max(0, Math.ceil(timeoutMs))),
-    });
-    const retryAfterSeconds = Number(response.headers["retry-after"]) || 0;
-    return { status: response.statusCode, retryAfterSeconds, text: await response.body.text() };
+    };
+    return this.#pools[index].sendRequest(options, this.attemptTimeoutMs + waitMs, deadline);
   }
 
   #decodeReply(status: number, text: string): object {

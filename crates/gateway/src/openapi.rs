@@ -46,6 +46,8 @@ pub(crate) fn complete_document(paths: utoipa::openapi::OpenApi) -> serde_json::
     let mut document = serde_json::to_value(document).expect("the document serializes");
     exclude_unknown_fields(&mut document);
     add_parameter_patterns(&mut document);
+    let schemas = document["components"]["schemas"].as_object_mut().expect("it has schemas");
+    schemas.values_mut().for_each(wrap_optional_lists);
     document
 }
 
@@ -73,6 +75,22 @@ fn exclude_unknown_fields(document: &mut serde_json::Value) {
         VoidRequest::name(),
     ] {
         document["components"]["schemas"][&*name]["additionalProperties"] = false.into();
+    }
+}
+
+/// openapi-generator's Java client sends an unset array as an empty one, unless it is in an `allOf`.
+/// The gateway rejects an empty `legs`, because a refund without legs would refund everything.
+fn wrap_optional_lists(schema: &mut serde_json::Value) {
+    let required_names = schema["required"].as_array().cloned().unwrap_or_default();
+    let properties = schema.get_mut("properties").and_then(|it| it.as_object_mut());
+    for (name, property) in properties.into_iter().flatten() {
+        if property["minItems"] == 1 && !required_names.contains(&name.as_str().into()) {
+            let description = property["description"].clone();
+            *property = serde_json::json!({"description": description, "allOf": [property]});
+        }
+    }
+    for variant in schema.get_mut("oneOf").and_then(|it| it.as_array_mut()).into_iter().flatten() {
+        wrap_optional_lists(variant);
     }
 }
 

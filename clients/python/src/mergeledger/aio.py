@@ -4,6 +4,7 @@ import asyncio
 import math
 import ssl
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from functools import partial
 from typing import Any, Generic, Self
 
 import aiohttp
@@ -55,7 +56,7 @@ class _AsyncBackend:
     def __init__(self, ca_file: str | None) -> None:
         self._ssl_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._session: aiohttp.ClientSession | None = None
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
 
     async def close(self) -> None:
         while self._tasks:
@@ -108,7 +109,7 @@ class _Batcher(Generic[Item, Value]):
     """Each batch has its own task, so that a cancelled call affects no other."""
 
     def __init__(
-        self, handle_batch: BatchHandler[Item, Value], tasks: set[asyncio.Task[None]]
+        self, handle_batch: BatchHandler[Item, Value], tasks: set[asyncio.Task[Any]]
     ) -> None:
         self._handle_batch, self._tasks = handle_batch, tasks
         self._items: list[Item] = []
@@ -119,28 +120,43 @@ class _Batcher(Generic[Item, Value]):
         if len(self._items) in (0, MAX_MERGED_CALL_COUNT):
             self._items, self._futures = [], []
             self._loop = asyncio.get_running_loop()
-            task = self._loop.create_task(self._send_batch(self._items, self._futures))
+            task = self._loop.create_task(self._send_batch(self._items))
             self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            task.add_done_callback(partial(self._finish_batch, self._items, self._futures))
         future = self._loop.create_future()
         self._items.append(item)
         self._futures.append(future)
         return future
 
-    async def _send_batch(self, items: list[Item], futures: list[asyncio.Future[Value]]) -> None:
+    async def _send_batch(self, items: list[Item]) -> Sequence[Value | Exception]:
         self._active_count += 1
-        outcomes: Sequence[Value | Exception]
-        outcomes = [UnavailableError("the batch's task was interrupted")] * MAX_MERGED_CALL_COUNT
         try:
-            try:
-                await asyncio.sleep((self._active_count - 1) * DELAY_SECONDS_PER_ACTIVE_BATCH)
-            finally:
-                if self._items is items:
-                    self._items, self._futures = [], []
-            outcomes = await self._handle_batch(items)
+            await asyncio.sleep((self._active_count - 1) * DELAY_SECONDS_PER_ACTIVE_BATCH)
+            self._close_batch(items)
+            return await self._handle_batch(items)
         finally:
             self._active_count -= 1
-            for future, outcome in zip(futures, outcomes, strict=False):
+
+    def _close_batch(self, items: list[Item]) -> None:
+        if self._items is items:
+            self._items, self._futures = [], []
+
+    def _finish_batch(
+        self,
+        items: list[Item],
+        futures: list[asyncio.Future[Value]],
+        task: asyncio.Task[Sequence[Value | Exception]],
+    ) -> None:
+        """Run also for a task that is cancelled before its first step, unlike a `finally`."""
+        self._tasks.discard(task)
+        self._close_batch(items)
+        outcomes: Sequence[Value | Exception]
+        outcomes = [UnavailableError("the batch's task was interrupted")] * len(futures)
+        try:
+            if not task.cancelled():
+                outcomes = task.result()
+        finally:
+            for future, outcome in zip(futures, outcomes, strict=True):
                 if future.cancelled():
                     continue
                 if isinstance(outcome, Exception):
