@@ -37,7 +37,6 @@ A linked ID is the remainder of a bug whose main cause is fixed.
 | [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md), [runner-1](bug-runner-1-follower-lowers-admission-limit.md) | One of three replicas is down, and another is slow or behind. | In simulation, commits pause for 1.2 s to over 10 s, and reads take up to 6.6 s. |
 | listed-19 | All nodes restart, or the sequencer loses its quorum, during an archive outage. | The ledger halts until the archive returns, or until `archive declare-gone`. |
 | [safety-10](bug-safety-10-empty-id-list-pays-twice.md) | A history object and every index of it are lost. | Its shard decides nothing without a complete list of IDs. For an object of 0.4.0 or earlier, no list is accepted. |
-| listed-20 | Certificates are renewed under the supplied systemd unit, without a restart. | The nodes keep the old ones, and disconnect at their expiry. An alert fires 30 days earlier. |
 | listed-21 | With `local_history_mib`, one archive object is lost. | Local deletion ends until a repair or a declaration, so every disk can fill. |
 | listed-22 | One node miscomputes, or restarts between a wrong snapshot and its comparison. | Correct nodes of its row exit too, and need empty disks. With the third replica down, the ledger halts. |
 | [forks-1](bug-forks-1-snapshot-comparison-needs-archive.md) | During an archive outage, a replica is new or lacks over 16,384 deleted blocks. | It votes, but accepts no payments. |

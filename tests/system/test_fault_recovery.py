@@ -64,7 +64,6 @@ def test_valid_token_pays_beside_one_node_with_a_fast_clock():
         clock.set_offset(0)
 
 
-@pytest.mark.known_bug("migration-5")
 def test_size_of_an_added_node_file_does_not_depend_on_the_audit_log():
     cluster = start_small_ledger({1: 0}, node_count=3)
     for index in range(50):
@@ -88,14 +87,13 @@ def mount_thin_disk(pool, directory):
     mount_image(image, directory, "loop,errors=continue")
 
 
-@pytest.mark.known_bug("clocks-13")
-def test_indexer_recovers_or_exits_after_a_failed_writeback():
+def test_indexer_recovers_after_a_failed_writeback():
     pool, directory = resolve_path("pool"), resolve_path("index")
     mount_thin_disk(pool, directory)
     cluster = start_small_ledger({1: 0})
     cluster.issue_server_certificate("indexer")
     options = ["--listen", f"127.0.0.1:{allocate_port()}", "--sqlite", directory / "index.sqlite"]
-    indexer = cluster.start_command("indexer", *options, profile="indexer", log_name="indexer")
+    cluster.start_command("indexer", *options, profile="indexer", log_name="indexer")
     wait_for_index(cluster)
 
     fill_tmpfs(pool)
@@ -106,6 +104,6 @@ def test_indexer_recovers_or_exits_after_a_failed_writeback():
     resize_tmpfs(pool, 600 << 20)
     run_program("dd", "if=/dev/zero", f"of={directory}/probe", "bs=1M", "count=2", "conv=fsync")
 
-    has_ended = poll_until(lambda: indexer.poll() is not None or is_index_current(cluster), 15, 1)
+    is_serving = poll_until(lambda: is_index_current(cluster), 15, 1)
     last_line = read_log("indexer").strip().rpartition("\n")[2]
-    check_promise(has_ended, f"the indexer neither serves nor exits after 15 s: {last_line}")
+    check_promise(is_serving, f"the indexer does not serve after 15 s: {last_line}")

@@ -12,11 +12,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use mergeledger_bulk::export::parse_payment_row;
+use mergeledger_transport::durable_file::replace_file;
 use mergeledger_types::{BlockNumber, Lineage, Partition};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::durable_file::replace_file;
 use crate::export_output::ExportOutput;
 
 /// Determines a feed's rows. Under another scope, a cursor would skip rows that were never printed.

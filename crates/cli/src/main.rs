@@ -5,7 +5,6 @@ mod archive_health;
 mod assets;
 mod commands;
 mod deployment;
-mod durable_file;
 mod exit;
 mod export_cursor;
 mod export_output;

@@ -1,9 +1,9 @@
 //! The file that tells a client where the cluster is and who the client is.
 
 use std::error::Error;
-use std::io::Write;
 use std::path::Path;
 
+use mergeledger_transport::durable_file::replace_private_file;
 use mergeledger_transport::{Credentials, parse_secret_toml};
 use mergeledger_types::Lineage;
 use serde::{Deserialize, Serialize};
@@ -33,17 +33,10 @@ impl Profile {
         })
     }
 
-    /// Replaces the file atomically. Only its owner can read it, because it holds a private key.
+    /// Replaces the file, or a symbolic link's target, atomically, and keeps its owner. Only that
+    /// user can read it, because it holds a private key.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ClientError> {
-        access_file(path.as_ref(), |path| {
-            let path = std::path::absolute(path)?;
-            let directory = path.parent().unwrap_or(&path);
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(toml::to_string(self)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            Ok(std::fs::File::open(directory)?.sync_all()?)
-        })
+        access_file(path.as_ref(), |path| Ok(replace_private_file(path, &toml::to_string(self)?)?))
     }
 }
 

@@ -7,6 +7,7 @@
 #[cfg(feature = "authority")]
 mod authority;
 mod certificate;
+pub mod durable_file;
 mod endpoint;
 mod error;
 mod frame;

@@ -35,6 +35,11 @@ impl Credentials {
         Ok(create_verifier(self)?.verify_client_cert(&certificate, &[], time).map(drop)?)
     }
 
+    /// Verifies that the private key is that of the certificate.
+    pub(crate) fn verify_private_key(&self) -> Result<(), TransportError> {
+        create_certified_key(parse_identity(self)?).map(drop)
+    }
+
     /// Returns whether the authority issued the certificate to a node, or for any host.
     pub fn can_serve_https(&self) -> Result<bool, TransportError> {
         let certificate = parse_certificate(&self.certificate_pem)?;

@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use mergeledger_backup::RestoreTarget;
 use mergeledger_client::{Client, ClientError, ClientOptions, Profile};
+use mergeledger_transport::durable_file::replace_file;
 use mergeledger_types::{Lineage, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{Deployment, ensure_one_row_per_machine, restore::restore_nodes};
-use crate::durable_file::replace_file;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -92,7 +92,9 @@ impl Deployment {
         self.write_lineage_file(Some(lineage))?;
         let paths = Role::ALL.map(|role| self.get_profile_path(role.as_str()));
         for path in paths.iter().filter(|path| path.exists()) {
-            Profile { lineage: Some(lineage), ..Profile::load(path)? }.save(path)?;
+            let profile = Profile { lineage: Some(lineage), ..Profile::load(path)? };
+            replace_file(path, &toml::to_string(&profile)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use mergeledger_archive::ArchiveUrl;
 use mergeledger_client::{ClusterConfig, Profile};
 use mergeledger_protocol::config::CertificateRecord;
 use mergeledger_server::NodeFile;
+use mergeledger_transport::durable_file::{create_directory, create_file, replace_file};
 use mergeledger_transport::{CertificateAuthority, Credentials, parse_secret_toml};
 use mergeledger_types::{ClusterId, NodeId, Principal, Role};
 use serde::Serialize;
@@ -25,7 +26,6 @@ pub use self::hosts::{ensure_one_row_per_host, ensure_one_row_per_machine, iter_
 pub use self::renewal::renew_files;
 pub use self::restore::{RestoreOptions, describe_origin};
 pub use self::topology::{MAX_BLOCK_INTERVAL, NodeSpecification, Topology};
-use crate::durable_file::{create_directory, create_file, replace_file};
 use crate::options::GlobalOptions;
 
 const SEEDS_PER_ROW: usize = 5;

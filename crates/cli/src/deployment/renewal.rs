@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use mergeledger_transport::durable_file::{Replacement, replace_file};
 use mergeledger_transport::{CertificateAuthority, Credentials, parse_secret_toml};
 use serde::{Deserialize, Serialize};
 
 use super::Deployment;
-use crate::durable_file::replace_file;
 
 /// The end of a node file or a profile.
 #[derive(Serialize, Deserialize)]
@@ -48,19 +48,20 @@ pub fn renew_files(
     paths: &[PathBuf],
     lifetime: Duration,
 ) -> anyhow::Result<()> {
-    let renew_text = |path: &Path| -> anyhow::Result<String> {
+    let prepare_file = |path: &Path| -> anyhow::Result<Replacement> {
         let text = std::fs::read_to_string(path)?;
         let offset = text.rfind("\n[credentials]").context("it has no table [credentials]")? + 1;
         let LastTable { credentials } = parse_secret_toml(&text[offset..]).map_err(|message| {
             anyhow::anyhow!("[credentials] must be its last table: {message}")
         })?;
         let credentials = authority.renew_credentials(&credentials, lifetime)?;
-        Ok(format!("{}{}", &text[..offset], toml::to_string(&LastTable { credentials })?))
+        let text = format!("{}{}", &text[..offset], toml::to_string(&LastTable { credentials })?);
+        Ok(Replacement::prepare_file(path, &text)?)
     };
     let describe_failure = |path: &Path| format!("cannot renew {}", path.display());
-    let texts = paths.iter().map(|path| renew_text(path).with_context(|| describe_failure(path)));
-    for (path, text) in paths.iter().zip(texts.collect::<anyhow::Result<Vec<_>>>()?) {
-        replace_file(path, &text).with_context(|| describe_failure(path))?;
+    let files = paths.iter().map(|path| prepare_file(path).with_context(|| describe_failure(path)));
+    for (path, file) in paths.iter().zip(files.collect::<anyhow::Result<Vec<_>>>()?) {
+        file.commit_file().with_context(|| describe_failure(path))?;
     }
     Ok(())
 }

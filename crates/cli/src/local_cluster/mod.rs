@@ -16,6 +16,7 @@ use mergeledger_backup::{RestoreTarget, find_restore_point};
 use mergeledger_client::{AdminCommand, Client, ClientOptions, Profile};
 use mergeledger_protocol::archive::LedgerEnd;
 use mergeledger_server::NodeFile;
+use mergeledger_transport::durable_file::{create_directory, replace_file};
 use mergeledger_types::{AssetId, BlockNumber, ClusterId, Lineage, NodeId};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,6 @@ pub use self::layout::LocalLayout;
 use self::layout::MAX_NODE_COUNT;
 use self::process::LocalProcess;
 use crate::deployment::Deployment;
-use crate::durable_file::{create_directory, replace_file};
 use crate::output::print_diagnostic;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -124,14 +124,15 @@ async fn add_node(
     print_result(options, &json!({"id": id, "row": row, "node_file": path}), text)
 }
 
-/// systemd loads a credential of at most 1 MiB, which the hashes of 6,200 tokens exceed. A node
-/// needs none before it registers. The lower version makes its clients fetch the complete one.
+/// Omits the lists that grow with the credentials, because secret stores and systemd's
+/// `LoadCredential` take at most 1 MiB. A node needs only the revocations before it registers.
+/// The lower version makes its clients fetch the complete configuration.
 fn create_genesis(config: &ClusterConfig) -> ClusterConfig {
     let mut genesis = config.clone();
     // Version 0 would permit the node to found a ledger.
     if genesis.version > 1 {
         genesis.version -= 1;
-        genesis.tokens.clear();
+        (genesis.tokens, genesis.certificates, genesis.audit_log) = Default::default();
     }
     genesis
 }

@@ -7,12 +7,13 @@ use super::{decode_entry, decode_reference, get_unsigned};
 use crate::checksum::{hash_block, hash_entry, hash_reference};
 use crate::store::{MAX_HASHED_BLOCK_COUNT, StoredBlocks};
 
-/// An error without a code is that of a value with the wrong type or range.
+/// An error without a code is that of a value with the wrong type or range. `SQLITE_IOERR_CORRUPTFS`
+/// is a read's `EIO`, as for a bad sector or a page whose writeback has failed.
 pub(super) fn is_corruption(error: &rusqlite::Error) -> bool {
-    matches!(
-        error.sqlite_error_code(),
-        None | Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
-    )
+    error.sqlite_error().is_none_or(|error| {
+        matches!(error.code, ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
+            || error.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_CORRUPTFS
+    })
 }
 
 /// In a file without corruption, a search by key finds the same rows as a full scan.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use mergeledger_types::Lineage;
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior};
+use rustix::io::Errno;
 
 use super::audit::is_corruption;
 use super::get_unsigned;
@@ -86,10 +87,13 @@ pub(super) struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn open(path: &Path) -> Result<Self, StoreError> {
+    /// `index_inode` is that of the last file that this function has created or found to be an index.
+    /// Only that one is rebuilt if its header is unreadable.
+    pub fn open(path: &Path, index_inode: &mut Option<u64>) -> Result<Self, StoreError> {
         // SQLite gives its other files the mode of this one.
         if !path.exists() {
-            OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+            let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+            *index_inode = Some(file.metadata()?.ino());
             // Another program can still have those of a deleted file open.
             for suffix in ["-wal", "-shm"] {
                 _ = fs::remove_file(append_suffix(&path.canonicalize()?, suffix));
@@ -97,9 +101,18 @@ impl OpenFile {
         }
         let path = &path.canonicalize()?;
         let file = File::open(path)?;
+        let is_index = match has_application_id(&file) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                let reason = format!("its header is unreadable: {error}");
+                if *index_inode != Some(file.metadata()?.ino()) {
+                    return Err(StoreError::UnreadableSchema(reason));
+                }
+                return Self::replace_corrupt_file(path, index_inode, &reason);
+            }
+            result => result.unwrap_or(false),
+        };
         // Even an unused writable connection recovers or checkpoints another program's journal.
         let reader = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        let is_index = has_application_id(&file);
         let schema_result = match is_index.then(|| find_changed_table(&reader)) {
             None | Some(Ok(None)) => check_schema(&reader).map(|_| None),
             Some(result) => result,
@@ -111,12 +124,14 @@ impl OpenFile {
             if !is_index {
                 return Err(StoreError::UnreadableSchema(error.to_string()));
             }
-            return Self::replace_corrupt_file(path, &error.to_string());
+            return Self::replace_corrupt_file(path, index_inode, &error.to_string());
         }
         if let Some(table) = schema_result? {
-            return Self::replace_corrupt_file(path, &format!("table {table} has other columns"));
+            let reason = format!("table {table} has other columns");
+            return Self::replace_corrupt_file(path, index_inode, &reason);
         }
         let metadata = path.metadata()?;
+        *index_inode = Some(metadata.ino());
         // Earlier releases created readable files. Only their owner can change that.
         if metadata.mode() & 0o007 != 0 {
             for suffix in ["-wal", "-shm", ""] {
@@ -152,10 +167,14 @@ impl OpenFile {
         })
     }
 
-    pub fn replace_corrupt_file(path: &Path, reason: &str) -> Result<Self, StoreError> {
+    pub fn replace_corrupt_file(
+        path: &Path,
+        index_inode: &mut Option<u64>,
+        reason: &str,
+    ) -> Result<Self, StoreError> {
         tracing::warn!(reason, "the index file is corrupt; rebuilding it");
         fs::remove_file(path.canonicalize()?)?;
-        Self::open(path)
+        Self::open(path, index_inode)
     }
 
     /// Creates the missing tables and columns, and fails if the file is of another lineage.
@@ -276,9 +295,9 @@ fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
     [path.as_os_str(), suffix.as_ref()].join(OsStr::new("")).into()
 }
 
-fn has_application_id(file: &File) -> bool {
+fn has_application_id(file: &File) -> std::io::Result<bool> {
     let mut bytes = [0; 4];
-    file.read_exact_at(&mut bytes, APPLICATION_ID_OFFSET).is_ok() && bytes == APPLICATION_ID
+    file.read_exact_at(&mut bytes, APPLICATION_ID_OFFSET).map(|()| bytes == APPLICATION_ID)
 }
 
 fn get_file_version(metadata: &fs::Metadata) -> FileVersion {

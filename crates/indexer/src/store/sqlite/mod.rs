@@ -23,6 +23,8 @@ pub struct SqliteStore {
     path: PathBuf,
     /// Each audit opens the file again, so that it reads no cached page.
     file: RwLock<Option<OpenFile>>,
+    /// See [`OpenFile::open`].
+    index_inode: RwLock<Option<u64>>,
 }
 
 impl SqliteStore {
@@ -30,8 +32,9 @@ impl SqliteStore {
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         // The prefix keeps SQLite from interpreting names such as `:memory:`.
         let path = Path::new(".").join(path);
-        let file = RwLock::new(Some(OpenFile::open(&path)?));
-        Ok(Self { path, file })
+        let mut index_inode = None;
+        let file = RwLock::new(Some(OpenFile::open(&path, &mut index_inode)?));
+        Ok(Self { path, file, index_inode: RwLock::new(index_inode) })
     }
 
     fn access_file<T>(
@@ -74,10 +77,11 @@ impl SqliteStore {
 impl Store for SqliteStore {
     fn prepare_audit(&self, lineage: Lineage) -> Result<(), StoreError> {
         *self.file.write() = None;
-        let mut file = OpenFile::open(&self.path)?;
+        let index_inode = &mut *self.index_inode.write();
+        let mut file = OpenFile::open(&self.path, index_inode)?;
         if let Some(reason) = file.run_reader(audit::find_corruption)? {
             drop(file);
-            file = OpenFile::replace_corrupt_file(&self.path, &reason)?;
+            file = OpenFile::replace_corrupt_file(&self.path, index_inode, &reason)?;
         }
         file.claim_file(lineage)?;
         *self.file.write() = Some(file);
