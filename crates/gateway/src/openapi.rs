@@ -46,8 +46,7 @@ pub(crate) fn complete_document(paths: utoipa::openapi::OpenApi) -> serde_json::
     let mut document = serde_json::to_value(document).expect("the document serializes");
     exclude_unknown_fields(&mut document);
     add_parameter_patterns(&mut document);
-    let schemas = document["components"]["schemas"].as_object_mut().expect("it has schemas");
-    schemas.values_mut().for_each(wrap_optional_lists);
+    wrap_refund_legs(&mut document);
     document
 }
 
@@ -79,18 +78,26 @@ fn exclude_unknown_fields(document: &mut serde_json::Value) {
 }
 
 /// openapi-generator's Java client sends an unset array as an empty one, unless it is in an `allOf`.
-/// The gateway rejects an empty `legs`, because a refund without legs would refund everything.
-fn wrap_optional_lists(schema: &mut serde_json::Value) {
-    let required_names = schema["required"].as_array().cloned().unwrap_or_default();
-    let properties = schema.get_mut("properties").and_then(|it| it.as_object_mut());
-    for (name, property) in properties.into_iter().flatten() {
-        if property["minItems"] == 1 && !required_names.contains(&name.as_str().into()) {
-            let description = property["description"].clone();
-            *property = serde_json::json!({"description": description, "allOf": [property]});
-        }
-    }
-    for variant in schema.get_mut("oneOf").and_then(|it| it.as_array_mut()).into_iter().flatten() {
-        wrap_optional_lists(variant);
+/// The gateway rejects empty `legs`, because a refund without legs would refund everything.
+fn wrap_refund_legs(document: &mut serde_json::Value) {
+    let schemas = &mut document["components"]["schemas"];
+    let legs = schemas[&*RefundRequest::name()]["properties"]["legs"].clone();
+    let wrapper = serde_json::json!({
+        "description": legs["description"],
+        "allOf": [Ref::from_schema_name("RefundLegList")],
+    });
+    replace_value(schemas, &legs, &wrapper);
+    // openapi-python-client accepts only a reference in the `allOf`.
+    schemas["RefundLegList"] = legs;
+}
+
+fn replace_value(value: &mut serde_json::Value, old: &serde_json::Value, new: &serde_json::Value) {
+    if value == old {
+        *value = new.clone();
+    } else if let Some(fields) = value.as_object_mut() {
+        fields.values_mut().for_each(|field| replace_value(field, old, new));
+    } else if let Some(items) = value.as_array_mut() {
+        items.iter_mut().for_each(|item| replace_value(item, old, new));
     }
 }
 
