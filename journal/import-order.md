@@ -17,6 +17,20 @@ serial ledger. The same plan is the check's prediction, so the dry run and the r
 A predicted refusal for a limit is named, and then submitted: a serial ledger would refuse it too. A missing account
 or a wrong asset makes the row invalid instead, because the user will correct the row and needs its ID.
 
+## Unreadable accounts
+A profile with read ranges knows neither the balance nor the limits of some accounts ([readers-4](bug-readers-4-import-with-read-ranges-panics.md)). Only the last option was built.
+
+- **Reject their rows.** A merchant could then import no payout and no clearing file, although the single commands work.
+- **Plan them as unlimited.** Two rows for one payee near its ceiling would race. And after a refused capture, the wrong one of two later payouts could commit.
+- **One block per row** for such a profile is exact, and pays 5 rows per second.
+- **Chosen: bound the uncertainty.** The rows of an unreadable account get one stage each. A readable account records how much of its margins such rows supply, and its rows share stages while they commit without that part.
+  From the first row that needs it, or that is refused, the account's rows get one stage each. A payout or a clearing file with distinct customers has one stage.
+
+## The ledger's rules
+The check calls the ledger's own functions for permissions, remainders, expiries, restored allowances and old keys. The limits remain the planner's own, because it needs margins to assign stages, and the executor only decides whole blocks.
+`random_files_get_the_outcomes_of_serial_submission` ties them to the real ledger: it imports 30 random rows of every kind, submits the same rows one at a time to equal accounts, and compares the predictions, outcomes, balances and usage, under five profiles.
+CI runs 60 seeds, and `MERGELEDGER_IMPORT_SEEDS=0..1000` runs others.
+
 ## Accounts
 A negative opening balance needs an open overdraft, so no order of create, burn and update keeps other callers out.
 `OpenAccount` does all three at once. Effects already stored the balances of new accounts, so no stored format

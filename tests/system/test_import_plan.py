@@ -38,7 +38,6 @@ def check_unused_ids(cluster, result, *payment_ids):
         require_condition(status == 404, f"{payment_id}: expected status 404, got {status} {reply}")
 
 
-@pytest.mark.known_bug("readers-12")
 def test_release_under_a_daily_cap_keeps_file_order():
     cluster = start_small_ledger({8: 0})
     cluster.create_accounts(7, floor="-10000", **build_daily_cap(1000))
@@ -51,7 +50,6 @@ def test_release_under_a_daily_cap_keeps_file_order():
     check_promise(statuses[2] == "refused", f"expected a refusal of the last row, got {statuses}")
 
 
-@pytest.mark.known_bug("readers-7")
 def test_forbidden_settlement_stops_the_whole_import():
     cluster = start_small_ledger({7: 1000, 8: 0, 9: 0})
     cluster.commit_operations([build_transfer(7, payee, id=f"order-{payee}") for payee in (8, 9)])
@@ -62,7 +60,6 @@ def test_forbidden_settlement_stops_the_whole_import():
     check_promise(balance == "1", f"the permitted row is applied: {format_result(result)}")
 
 
-@pytest.mark.known_bug("readers-11")
 def test_hold_with_a_missing_payee_keeps_its_id_unused():
     cluster = start_small_ledger({7: 1000})
     row = f"order,hold,7,999,100,XTS,,{format_time(time.time() + 3600)}"
@@ -77,19 +74,16 @@ def import_with_read_ranges(row):
     return format_result(import_rows(cluster, [row], 100, profile="shop"))
 
 
-@pytest.mark.known_bug("readers-4")
 def test_capture_from_an_unreadable_payer_does_not_panic():
     output = import_with_read_ranges("clearing,capture,,,100,XTS,hold,")
-    check_promise(not output.startswith(("exit code -", "exit code 101")), output)
+    check_promise(output.startswith("exit code 0"), output)
 
 
-@pytest.mark.known_bug("readers-4")
 def test_unreadable_payee_is_not_reported_as_missing():
     output = import_with_read_ranges("payout,transfer,8,7,100,XTS,,")
-    check_promise("does not exist" not in output, output)
+    check_promise(output.startswith("exit code 0"), output)
 
 
-@pytest.mark.known_bug("readers-15")
 @pytest.mark.resources(seconds=10, core_count=2)
 def test_refund_that_0_4_0_committed_is_not_predicted_as_refused():
     """scripts/write-refunds-fixture refunded the payments of chain.txt with the key `old`."""
@@ -108,9 +102,11 @@ def test_refund_that_0_4_0_committed_is_not_predicted_as_refused():
     refunded_id = next(filter(is_refunded, payment_ids))
     result = import_rows(cluster, [f"old,refund,,,,XTS,{refunded_id},"], 0, "--dry-run")
     check_success(result, "will be refused")
+    check_promise("1 of them applied by an earlier run" in result.stdout, format_result(result))
+    result = import_rows(cluster, [f"old,refund,,,1,XTS,{refunded_id},"], 1, "--dry-run")
+    check_promise("will be refused as id_conflict" in result.stdout, format_result(result))
 
 
-@pytest.mark.known_bug("clocks-9")
 def test_open_hold_is_captured_by_a_command_whose_clock_is_ahead():
     cluster = start_small_ledger({7: 1000, 8: 0})
     cluster.commit_operations([build_hold(7, 100, id="hold", to="8")])
@@ -118,7 +114,6 @@ def test_open_hold_is_captured_by_a_command_whose_clock_is_ahead():
     check_success(import_rows(cluster, ["clearing,capture,,,100,XTS,hold,"], 100), "hold_expired")
 
 
-@pytest.mark.known_bug("clocks-9")
 def test_expired_hold_is_not_submitted_by_a_command_whose_clock_is_behind():
     cluster = start_small_ledger({7: 1000, 8: 0})
     cluster.client_prefix = WallClock("command", -7200).prefix

@@ -1,7 +1,7 @@
 //! What a node needs to know of the settlements that releases 0.3.0 and 0.4.0 stored as transfers.
 
 use crate::{
-    ActorId, BlockNumber, Outcome, ParentState, PaymentId, PaymentSettlements, Settlement,
+    ActorId, BlockNumber, Body, Outcome, ParentState, PaymentId, PaymentSettlements, Settlement,
     StoredOperation,
 };
 
@@ -18,6 +18,12 @@ impl StoredOperation {
         self.actor == ActorId::NONE
             && end_block > BlockNumber(0)
             && self.outcome.get_block().saturating_sub(MAX_DECISION_DELAY_BLOCK_COUNT) < end_block
+    }
+
+    pub fn may_have_legacy_settlements(&self, end_block: BlockNumber) -> bool {
+        matches!(self.operation.body, Body::Transfer { .. })
+            && self.outcome.get_refusal().is_none()
+            && self.is_legacy(end_block)
     }
 }
 

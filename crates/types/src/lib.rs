@@ -55,6 +55,7 @@ pub use parent_state::{HoldState, HoldStatus, MAX_SETTLEMENT_COUNT, ParentLeg, P
 pub use partition::{InvalidPartition, Partition};
 pub use period::{
     MAX_UTC_OFFSET_SECONDS, PERIOD_CAP_COUNT, PeriodLimits, PeriodLimitsPatch, PeriodUsage,
+    compute_restored_amounts,
 };
 pub use posting::{Posting, Postings, iter_postings};
 pub use record::{DecidedBlock, RecordView, StoredOperation};

@@ -155,6 +155,16 @@ impl ParentState {
         }
     }
 
+    /// An open hold that is due counts as expired, also if a backlog delays its release to a later block.
+    #[inline]
+    pub fn expire_if_due(&mut self, now_micros: u64) {
+        if let Some(HoldState { status: HoldStatus::Open, expires_at_micros, .. }) = self.hold
+            && now_micros >= expires_at_micros
+        {
+            self.apply_legs(&SettlementAction::Expire, &[]);
+        }
+    }
+
     /// Returns the actual legs of a valid `settlement` in a block with the time `now_micros`. Every
     /// error leaves its ID unused.
     #[inline]

@@ -266,6 +266,17 @@ impl PeriodUsage {
     }
 }
 
+/// Returns what a release of `amount` restores of the day's debits, and of the month's. The hold's block
+/// has the time `placed_at_micros`, and `starts` are those of [`PeriodUsage::compute_debit_starts`].
+#[inline]
+pub fn compute_restored_amounts(
+    amount: u64,
+    placed_at_micros: u64,
+    starts: [Option<u64>; 2],
+) -> [u64; 2] {
+    starts.map(|start| if start.is_some_and(|it| placed_at_micros >= it) { amount } else { 0 })
+}
+
 #[derive(PartialEq, Eq)]
 struct Month {
     /// In days since 1970-01-01.

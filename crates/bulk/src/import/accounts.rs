@@ -216,7 +216,8 @@ impl Record for AccountRecord {
         }
         let refusal = Refusal { reason: RefusalReason::AccountExists, account: Some(self.account) };
         let refusal = planner.contains_account(self.account).then_some(refusal);
-        Prediction { refusal, ..Prediction::default() }
+        let is_uncertain = !planner.can_read_account(self.account);
+        Prediction { refusal, is_uncertain, ..Prediction::default() }
     }
 
     async fn apply_window(

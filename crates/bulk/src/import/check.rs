@@ -6,7 +6,8 @@ use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_types::{
-    Account, BlockNumber, PaymentId, PaymentSettlements, SettlementRange, StoredOperation,
+    Account, BlockNumber, PaymentId, PaymentSettlements, RefusalReason, SettlementRange,
+    StoredOperation,
 };
 
 use super::edited_rows::{check_plain_ids, check_previous_results, check_settlement_logs};
@@ -24,6 +25,8 @@ const PREFETCHED_WINDOW_COUNT: usize = 3;
 struct WindowState<R: Record> {
     entries: Vec<Entry<R>>,
     block: BlockNumber,
+    /// The time of `block` or of a later block, since the Unix epoch.
+    time_micros: u64,
     accounts: Vec<Option<Account>>,
     /// One for each valid entry.
     operations: Vec<Option<StoredOperation>>,
@@ -42,7 +45,7 @@ pub(super) async fn check_file<R: Record>(
     input.plan = Plan::default();
     loop {
         let shared_input = Arc::new(input);
-        let planner = Planner::new(is_netted);
+        let planner = Planner::new(is_netted, client.get_scope().clone());
         let (report, plan, keys) = plan_file(client, &shared_input, planner, &on_progress).await?;
         input = Arc::into_inner(shared_input).expect("the reader has ended");
         // Rows with a repeated key are invalid, which changes the plan of the others.
@@ -70,7 +73,8 @@ async fn plan_file<R: Record>(
     let (mut file_respellings, mut new_keys, mut first_block) = (Vec::new(), Vec::new(), None);
     let mut settlement_ids = Vec::new();
     while let Some(state) = states.next().await {
-        let WindowState { entries, block, accounts, operations, respellings, parents } = state?;
+        let WindowState { entries, block, time_micros, accounts, operations, respellings, parents } =
+            state?;
         first_block.get_or_insert(block);
         file_respellings.extend(respellings);
         if file_respellings.len() > MAX_RESPELLING_COUNT {
@@ -80,6 +84,7 @@ async fn plan_file<R: Record>(
             account.limits.debit_cap_per_block.or(account.limits.credit_cap_per_block).is_some()
         });
         planner.start_window(block, accounts.into_iter().flatten(), operations.iter().flatten())?;
+        planner.time_micros = time_micros;
         planner.set_parents(block, parents)?;
         let mut operations = operations.into_iter();
         for mut entry in entries {
@@ -87,6 +92,10 @@ async fn plan_file<R: Record>(
             let prediction = entry.record.as_ref().map_or(Prediction::default(), |record| {
                 record.predict_outcome(stored.as_ref(), &mut planner)
             });
+            if prediction.refusal.is_some_and(|it| it.reason == RefusalReason::AccountNotPermitted)
+            {
+                input.record_forbidden_row();
+            }
             let is_new_payment = stored.is_none() && entry.get_payment().is_some();
             if is_new_payment { &mut new_keys } else { &mut keys }.extend(entry.key);
             let settlement = entry.get_payment().filter(|it| it.get_settlement().is_some());
@@ -100,6 +109,7 @@ async fn plan_file<R: Record>(
             entry.set_prediction(prediction);
             report.count_entry(&entry, &entry.get_predicted_result());
         }
+        plan.has_capped_account |= planner.has_unreadable_account();
         on_progress(report.rows);
     }
     join_task(reader).await?;
@@ -138,7 +148,8 @@ async fn read_accounts<R: Record>(
     let answer = client.read_accounts(&account_ids, Consistency::Current).await?;
     let (block, accounts) = (answer.block, answer.accounts);
     let (operations, respellings) = Default::default();
-    Ok(WindowState { entries, block, accounts, operations, respellings, parents })
+    let time_micros = client.fetch_cut_time(block).await?;
+    Ok(WindowState { entries, block, time_micros, accounts, operations, respellings, parents })
 }
 
 /// Omits the payments that have no outcome.
@@ -170,6 +181,7 @@ async fn read_operations<R: Record>(
     let consistency = Consistency::AtLeast(state.block);
     let range = SettlementRange::from_previous_block(state.block);
     state.parents = read_parents(&client, parent_ids.into_iter(), range, consistency).await?;
+    add_legacy_operations(&client, &mut state).await?;
     let valid_entries = state.entries.iter().filter(|entry| entry.record.is_ok());
     let mut new_entries = Vec::new();
     for (entry, stored) in valid_entries.zip(&state.operations) {
@@ -184,6 +196,21 @@ async fn read_operations<R: Record>(
         operation.take_if(|stored| stored.outcome.get_block() > state.block);
     }
     Ok(state)
+}
+
+/// Releases 0.3.0 and 0.4.0 stored a settlement under an ID that does not derive from its key.
+async fn add_legacy_operations<R: Record>(
+    client: &Client,
+    state: &mut WindowState<R>,
+) -> Result<(), BulkError> {
+    let (operations, settlements): (Vec<_>, Vec<_>) = (state.operations.iter_mut())
+        .zip(iter_records(&state.entries))
+        .filter(|(stored, _)| stored.is_none())
+        .filter_map(|(stored, record)| Some((stored, record.as_payment()?.get_settlement()?)))
+        .unzip();
+    let records = client.find_legacy_settlements(&settlements, &state.parents, state.block).await?;
+    operations.into_iter().zip(records).for_each(|(stored, record)| *stored = record);
+    Ok(())
 }
 
 fn iter_records<R: Record>(entries: &[Entry<R>]) -> impl Iterator<Item = &R> {

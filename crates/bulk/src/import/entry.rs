@@ -69,9 +69,10 @@ impl<R: Record> Entry<R> {
             }
             (RefusalReason::PaymentNotFound, _) => FieldError::new(
                 "settled_payment_id",
-                "has no outcome; import a payment or hold before the file that settles it",
+                "has no outcome that the profile can read; import a payment or hold before the file that settles it",
             ),
             (RefusalReason::PaymentNotSettleable, _) => create_error("settled_payment_id"),
+            (RefusalReason::AccountNotPermitted, _) => create_error("row"),
             (RefusalReason::InvalidLeg, _) => create_error("leg"),
             (RefusalReason::InvalidPayee, _) => create_error("to"),
             _ => return,

@@ -55,9 +55,13 @@ impl<R: Record> InputFile<R> {
         }
     }
 
-    /// Returns whether a row that was read needs a higher role.
+    /// Returns whether a row that was read needs a higher role or other account ranges.
     pub fn has_forbidden_row(&self) -> bool {
         self.has_forbidden_row.load(Ordering::Relaxed)
+    }
+
+    pub fn record_forbidden_row(&self) {
+        self.has_forbidden_row.store(true, Ordering::Relaxed);
     }
 
     /// Takes one key per entry, and returns whether that has changed the repeated keys.
@@ -198,7 +202,7 @@ impl<R: Record> InputFile<R> {
     fn validate_entry(&self, mut entry: Entry<R>) -> Entry<R> {
         entry.record.iter_mut().for_each(|record| record.map_to_namespace(&self.scope.namespace));
         if let Ok(Err(denial)) = entry.record.as_ref().map(|it| it.check_permission(&self.scope)) {
-            self.has_forbidden_row.store(true, Ordering::Relaxed);
+            self.record_forbidden_row();
             let message = denial.to_string();
             entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
         }

@@ -155,9 +155,27 @@ impl PaymentRecord {
         }
     }
 
+    /// A scope can hide a part of the stored request, so the row's request passes the same filter.
+    fn is_repeat_of(&self, stored: &StoredOperation, planner: &Planner) -> bool {
+        let is_stored_request = |body: &Body| stored.to_view().body.is_same_request(body.into());
+        if is_stored_request(&self.0.body) {
+            return true;
+        }
+        let mut record = StoredOperation { hidden_leg_mask: 0, ..stored.clone() };
+        match (&mut record.operation.body, &self.0.body) {
+            (Body::Settlement(settlement), Body::Settlement(own)) => {
+                let parent_state = settlement.parent_state.take();
+                **settlement = Settlement { parent_state, ..*own.clone() };
+            }
+            (body @ Body::Transfer { .. }, own @ Body::Transfer { .. }) => *body = own.clone(),
+            _ => return false,
+        }
+        planner.filter_record(record).is_some_and(|it| is_stored_request(&it.operation.body))
+    }
+
     /// A settlement's request has no asset, so only its legs show that the row's `asset` is wrong.
-    fn predict_stored_outcome(&self, stored: &StoredOperation) -> Prediction {
-        let is_repeat = stored.to_view().body.is_same_request((&self.0.body).into());
+    fn predict_stored_outcome(&self, stored: &StoredOperation, planner: &Planner) -> Prediction {
+        let is_repeat = self.is_repeat_of(stored, planner);
         let mut prediction = Prediction::from_stored(stored.outcome, is_repeat);
         if self.get_settlement().is_some() {
             let legs = stored.actual_legs.as_deref().unwrap_or_default();
@@ -165,6 +183,7 @@ impl PaymentRecord {
                 let refusal = Refusal { reason: RefusalReason::AssetMismatch, account: None };
                 prediction = Prediction { refusal: Some(refusal), ..Prediction::default() };
             }
+            prediction.is_release = legs.first().is_some_and(|leg| leg.is_release());
             prediction.settlement_block = Some(stored.outcome.get_block());
         }
         prediction
@@ -303,7 +322,8 @@ impl Record for PaymentRecord {
             Body::Burn(change) => {
                 totals.count_row(change.asset).burned.0 += u128::from(change.amount)
             }
-            Body::Sweep(_) | Body::Hold(_) => _ = totals.count_row(self.1),
+            Body::Hold(hold) => totals.count_row(hold.asset).held.0 += u128::from(hold.amount),
+            Body::Sweep(_) => _ = totals.count_row(self.1),
             Body::Settlement(settlement) => {
                 totals.count_row(self.1).transferred.0 += u128::from(get_stated_amount(settlement))
             }
@@ -354,7 +374,7 @@ impl Record for PaymentRecord {
         planner: &mut Planner,
     ) -> Prediction {
         match (stored, &self.0.body) {
-            (Some(stored), _) => self.predict_stored_outcome(stored),
+            (Some(stored), _) => self.predict_stored_outcome(stored, planner),
             (None, Body::Settlement(settlement)) => {
                 let mut prediction = planner.plan_settlement(settlement, self.1);
                 // A plan can only store the accounts that a row names.

@@ -56,6 +56,8 @@ struct Verdict {
     /// The index of the refusal's account among the record's accounts.
     account_index: Option<usize>,
     is_stored: bool,
+    is_uncertain: bool,
+    is_release: bool,
     /// The two halves of the block follow the entry's code.
     has_settlement_block: bool,
 }
@@ -68,13 +70,21 @@ impl Plan {
     ) -> Result<(), BulkError> {
         // An entry's stage is at most its index in the window.
         const { assert!(R::WINDOW_SIZE <= 1 << (u32::BITS - VERDICT_BIT_COUNT)) };
-        let Prediction { stage, refusal, is_stored, settlement_block } = prediction;
+        let Prediction { stage, refusal, is_stored, settlement_block, is_uncertain, is_release } =
+            prediction;
         let account_index = refusal.and_then(|refusal| {
             entry.record.as_ref().ok()?.iter_accounts().position(|id| Some(id) == refusal.account)
         });
         let (reason, has_settlement_block) =
             (refusal.map(|it| it.reason), settlement_block.is_some());
-        let verdict = Verdict { reason, account_index, is_stored, has_settlement_block };
+        let verdict = Verdict {
+            reason,
+            account_index,
+            is_stored,
+            is_uncertain,
+            is_release,
+            has_settlement_block,
+        };
         let index = self.verdicts.iter().position(|&it| it == verdict).unwrap_or_else(|| {
             self.verdicts.push(verdict);
             self.verdicts.len() - 1
@@ -106,8 +116,14 @@ impl PlanReader<'_> {
         entry: &Entry<R>,
     ) -> Result<Prediction, BulkError> {
         let Some(code) = self.read_code()? else { return Ok(Prediction::default()) };
-        let Verdict { reason, account_index, is_stored, has_settlement_block } =
-            self.plan.verdicts[(code % (1 << VERDICT_BIT_COUNT)) as usize];
+        let Verdict {
+            reason,
+            account_index,
+            is_stored,
+            is_uncertain,
+            is_release,
+            has_settlement_block,
+        } = self.plan.verdicts[(code % (1 << VERDICT_BIT_COUNT)) as usize];
         let account =
             account_index.and_then(|index| entry.record.as_ref().ok()?.iter_accounts().nth(index));
         let refusal = reason.map(|reason| Refusal { reason, account });
@@ -116,7 +132,8 @@ impl PlanReader<'_> {
             true => Some(BlockNumber(read_half()? << 32 | read_half()?)),
             false => None,
         };
-        Ok(Prediction { stage: code >> VERDICT_BIT_COUNT, refusal, is_stored, settlement_block })
+        let stage = code >> VERDICT_BIT_COUNT;
+        Ok(Prediction { stage, refusal, is_stored, settlement_block, is_uncertain, is_release })
     }
 
     fn read_code(&mut self) -> Result<Option<u32>, BulkError> {

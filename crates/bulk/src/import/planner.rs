@@ -9,17 +9,19 @@
 
 mod periods;
 mod settlements;
+mod uncertainty;
 
 use foldhash::HashMap;
 use mergeledger_types::{
     Account, AccountId, AssetId, BlockNumber, Body, HeldChange, Leg, MAX_AMOUNT, Outcome,
-    PaymentId, Posting, Refusal, RefusalReason, SettlementAction, StoredOperation, Sweep,
+    PaymentId, Posting, Refusal, RefusalReason, Scope, SettlementAction, StoredOperation, Sweep,
     iter_postings,
 };
 use smallvec::SmallVec;
 
 use self::periods::{PeriodPlan, PeriodProjection, create_period_plans};
 use self::settlements::ParentPlan;
+use self::uncertainty::{Dependencies, Uncertainty};
 use super::spill_map::SpillMap;
 use crate::BulkError;
 
@@ -43,6 +45,10 @@ pub(super) struct Prediction {
     pub is_stored: bool,
     /// The block of a settlement's stored outcome.
     pub settlement_block: Option<BlockNumber>,
+    /// The outcome depends on an account that the credential cannot read.
+    pub is_uncertain: bool,
+    /// The settlement only returns held funds to their payer.
+    pub is_release: bool,
 }
 
 impl Prediction {
@@ -59,11 +65,20 @@ impl Prediction {
 pub(super) struct Planner {
     /// Whether the ledger's rules net a payment's legs against floors and ceilings.
     is_netted: bool,
+    /// Of the credential that submits the rows.
+    scope: Scope,
+    can_read_all: bool,
+    /// The block time of the window's reads, since the Unix epoch.
+    pub time_micros: u64,
     /// The accounts that earlier windows change. A later read may include any of those changes.
     projections: SpillMap<[u8; 24]>,
     /// For those of these accounts that have a daily or monthly limit.
-    period_projections: SpillMap<[u8; 32]>,
+    period_projections: SpillMap<[u8; 64]>,
+    /// For the accounts that may differ from their projections.
+    uncertainties: SpillMap<[u8; 24]>,
     accounts: HashMap<AccountId, AccountPlan>,
+    /// The stage after the last row of each account that `scope` cannot read.
+    unreadable_end_stages: HashMap<AccountId, u32>,
     /// The states of the payments that earlier windows settle, as JSON.
     parent_projections: SpillMap<Vec<u8>>,
     parents: HashMap<PaymentId, ParentPlan>,
@@ -102,6 +117,15 @@ struct AccountPlan {
     sides: [SidePlan; 2],
     /// The stage after the last refused payment that debits this account.
     refused_debit_end: u32,
+    uncertainty: Uncertainty,
+}
+
+impl AccountPlan {
+    /// Returns the stage after the account's last row.
+    fn get_end_stage(&self) -> u32 {
+        let ends = self.sides.iter().map(|it| it.first_stage.max(it.commit_end).max(it.hold_end));
+        ends.fold(0, u32::max)
+    }
 }
 
 /// The debits or the credits of one account.
@@ -112,6 +136,8 @@ struct SidePlan {
     period: PeriodPlan,
     /// The distance to the floor or the ceiling, in file order.
     margin: u64,
+    /// The part of `margin` that uncertain rows supply.
+    uncertain_margin: u64,
     /// The part of `margin`, and of `cap`, that is safe to use from `first_stage` on.
     safe_margin: u64,
     safe_cap: u64,
@@ -135,6 +161,12 @@ struct MinStages {
     refusal: u32,
 }
 
+impl MinStages {
+    fn raise_to(self, stage: u32) -> Self {
+        Self { commit: self.commit.max(stage), refusal: self.refusal.max(stage) }
+    }
+}
+
 /// A payment's amounts on one account, by side.
 struct Delta {
     account: AccountId,
@@ -143,16 +175,21 @@ struct Delta {
 }
 
 impl Planner {
-    pub fn new(is_netted: bool) -> Self {
+    pub fn new(is_netted: bool, scope: Scope) -> Self {
         let projections = SpillMap::new(MAX_PROJECTION_COUNT);
-        let period_projections = SpillMap::new(MAX_PROJECTION_COUNT / 2);
+        let period_projections = SpillMap::new(MAX_PROJECTION_COUNT / 4);
         let parent_projections = SpillMap::new(MAX_PROJECTION_COUNT / 16);
-        let (accounts, parents, planned_legs) = Default::default();
+        let (accounts, unreadable_end_stages, parents, planned_legs) = Default::default();
         Self {
             is_netted,
+            can_read_all: scope.can_read_all(),
+            scope,
+            time_micros: 0,
             projections,
             period_projections,
+            uncertainties: SpillMap::new(MAX_PROJECTION_COUNT / 4),
             accounts,
+            unreadable_end_stages,
             parent_projections,
             parents,
             planned_legs,
@@ -169,7 +206,12 @@ impl Planner {
         accounts: impl Iterator<Item = Account>,
         mut stored_operations: impl Iterator<Item = &'a StoredOperation>,
     ) -> Result<(), BulkError> {
-        for (id, AccountPlan { floor, held, day, block, sides, .. }) in self.accounts.drain() {
+        self.unreadable_end_stages.clear();
+        for (id, plan) in self.accounts.drain() {
+            if let Some(bytes) = plan.encode_uncertainty() {
+                self.uncertainties.insert_value(id.0, bytes)?;
+            }
+            let AccountPlan { floor, held, day, block, sides, .. } = plan;
             if sides.iter().any(|side| side.commit_end > 0) {
                 let balance =
                     floor.wrapping_add_unsigned(held).wrapping_add_unsigned(sides[DEBIT].margin);
@@ -211,10 +253,21 @@ impl Planner {
                 self.period_projections.find_value(id.0)?.map(PeriodProjection::decode_bytes);
             [sides[DEBIT].period, sides[CREDIT].period] = create_period_plans(&account, projection);
             let (floor, day) = (limits.floor, period_usage.day);
-            self.accounts.insert(
-                id,
-                AccountPlan { asset, floor, held, day, block, sides, refused_debit_end: 0 },
-            );
+            let (refused_debit_end, uncertainty) = Default::default();
+            let mut plan = AccountPlan {
+                asset,
+                floor,
+                held,
+                day,
+                block,
+                sides,
+                refused_debit_end,
+                uncertainty,
+            };
+            if let Some(bytes) = self.uncertainties.find_value(id.0)? {
+                plan.decode_uncertainty(bytes);
+            }
+            self.accounts.insert(id, plan);
         }
         Ok(())
     }
@@ -222,7 +275,7 @@ impl Planner {
     /// Adds a row that another run has committed to the projections that were read before it.
     fn project_stored_operation(&mut self, stored: &StoredOperation) -> Result<(), BulkError> {
         let Outcome::Committed { block, .. } = stored.outcome else { return Ok(()) };
-        if let Some(HeldChange { account, placed, captured, released, .. }) =
+        if let Some(HeldChange { account, placed, captured, released, placed_at_micros, .. }) =
             stored.to_view().get_held_change()
             && let Some(mut projection) =
                 self.projections.find_value(account.0)?.map(Projection::decode_bytes)
@@ -231,6 +284,10 @@ impl Planner {
             projection.held =
                 projection.held.saturating_add(placed).saturating_sub(captured + released);
             self.projections.insert_value(account.0, projection.encode_bytes())?;
+            self.change_period_projection(account, |projection| {
+                projection.add_release(released, placed_at_micros);
+                projection.add_payment(DEBIT, placed, placed > 0);
+            })?;
         }
         let mut counted_sides = SmallVec::<[_; 4]>::new();
         for Posting { account, amount, counts_for_periods, .. } in stored.to_view().iter_postings()
@@ -241,21 +298,28 @@ impl Planner {
             {
                 projection.balance = projection.balance.wrapping_add(amount);
                 self.projections.insert_value(account.0, projection.encode_bytes())?;
-                if counts_for_periods
-                    && let Some(bytes) = self.period_projections.find_value(account.0)?
-                {
-                    let mut projection = PeriodProjection::decode_bytes(bytes);
+                if counts_for_periods {
                     let side = if amount < 0 { DEBIT } else { CREDIT };
-                    let remainder = &mut projection.remainders[side];
-                    *remainder = remainder.saturating_sub(amount.unsigned_abs());
-                    if !counted_sides.contains(&(account, side)) {
-                        counted_sides.push((account, side));
-                        let count = &mut projection.remaining_counts[side];
-                        *count = count.saturating_sub(1);
-                    }
-                    self.period_projections.insert_value(account.0, projection.encode_bytes())?;
+                    let is_first = !counted_sides.contains(&(account, side));
+                    counted_sides.push((account, side));
+                    self.change_period_projection(account, |projection| {
+                        projection.add_payment(side, amount.unsigned_abs(), is_first)
+                    })?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn change_period_projection(
+        &mut self,
+        account: AccountId,
+        change: impl FnOnce(&mut PeriodProjection),
+    ) -> Result<(), BulkError> {
+        if let Some(bytes) = self.period_projections.find_value(account.0)? {
+            let mut projection = PeriodProjection::decode_bytes(bytes);
+            change(&mut projection);
+            self.period_projections.insert_value(account.0, projection.encode_bytes())?;
         }
         Ok(())
     }
@@ -264,38 +328,73 @@ impl Planner {
         self.accounts.contains_key(&account)
     }
 
+    pub fn can_read_account(&self, account: AccountId) -> bool {
+        self.can_read_all || self.scope.can_read_account(account)
+    }
+
+    /// Returns the record that the credential would read if `stored` were in the ledger.
+    pub fn filter_record(&self, stored: StoredOperation) -> Option<StoredOperation> {
+        self.scope.filter_record(stored)
+    }
+
+    /// Returns whether a row of this window names an account whose limits are unknown.
+    pub fn has_unreadable_account(&self) -> bool {
+        !self.unreadable_end_stages.is_empty()
+    }
+
+    fn collect_readable_deltas(&self, body: &Body) -> SmallVec<[Delta; 4]> {
+        let mut deltas = collect_deltas(body);
+        deltas.retain(|delta| self.can_read_account(delta.account));
+        deltas
+    }
+
     pub fn plan_payment(&mut self, body: &Body) -> Prediction {
-        match body {
-            Body::Sweep(sweep) => self.plan_sweep(sweep),
-            Body::Hold(hold) => self.plan_hold(hold),
-            body => self.plan_deltas(&collect_deltas(body), MinStages::default()),
-        }
+        let (prediction, _) = match body {
+            Body::Hold(hold) => return self.plan_hold(hold),
+            Body::Sweep(sweep) => {
+                let accounts = [sweep.from, sweep.to];
+                let has_uncertain_amount =
+                    accounts.iter().any(|&id| self.get_uncertainty(id) > Uncertainty::None);
+                let dependencies = Dependencies { has_uncertain_amount, ..Default::default() };
+                self.plan_uncertain_row(accounts.into_iter(), dependencies, |planner, _| {
+                    planner.plan_sweep(sweep)
+                })
+            }
+            body => {
+                let accounts = iter_postings(body.into(), None).map(|posting| posting.account);
+                self.plan_uncertain_row(accounts, Dependencies::default(), |planner, stage| {
+                    let deltas = planner.collect_readable_deltas(body);
+                    planner.plan_deltas(&deltas, MinStages::default().raise_to(stage))
+                })
+            }
+        };
+        prediction
     }
 
     /// Gives the sweep a stage of its own on each account whose state determines its amount.
+    /// It is predicted to take nothing from an unreadable source.
     fn plan_sweep(&mut self, sweep: &Sweep) -> Prediction {
-        let deltas = collect_deltas(&sweep.to_leg(1).into());
+        let deltas = self.collect_readable_deltas(&sweep.to_leg(1).into());
         let find_freeze = |delta| {
-            self.check_limits(delta)
-                .map(|it| it.1)
-                .filter(|it| it.reason == RefusalReason::AccountFrozen)
+            self.check_limits(delta).filter(|it| it.1.reason == RefusalReason::AccountFrozen)
         };
+        let find_first_freeze =
+            || Some(deltas.iter().filter_map(find_freeze).min_by_key(|it| it.0)?.1);
         let refusal =
-            deltas.iter().find_map(|it| self.check_account(it).or_else(|| find_freeze(it)));
-        if refusal.is_some() {
+            deltas.iter().find_map(|it| self.check_account(it)).or_else(find_first_freeze);
+        let Some(source) = self.accounts.get(&sweep.from).filter(|_| refusal.is_none()) else {
             return Prediction { refusal, ..Prediction::default() };
-        }
-        let (source, destination) = (&self.accounts[&sweep.from], &self.accounts[&sweep.to]);
+        };
         let get_allowance = |plan: &SidePlan| plan.margin.min(plan.cap.unwrap_or(u64::MAX));
         let balance = source.floor.wrapping_add_unsigned(source.sides[DEBIT].margin).max(0) as u64;
         let funds = (balance.saturating_sub(sweep.keep).min(get_allowance(&source.sides[DEBIT])))
             .min(sweep.max_amount.unwrap_or(MAX_AMOUNT));
-        let amount = funds.min(get_allowance(&destination.sides[CREDIT]));
+        let destination = self.accounts.get(&sweep.to);
+        let amount = destination.map_or(funds, |it| funds.min(get_allowance(&it.sides[CREDIT])));
         self.planned_legs = vec![sweep.to_leg(amount)];
         let accounts = &[sweep.from, sweep.to][..if amount < funds { 2 } else { 1 }];
-        let get_end = |plan: &SidePlan| plan.first_stage.max(plan.commit_end).max(plan.hold_end);
-        let sides = accounts.iter().flat_map(|account| &self.accounts[account].sides);
-        let mut stage = sides.map(get_end).max().unwrap_or(0);
+        let ends = accounts.iter().map(|account| self.accounts[account].get_end_stage());
+        let mut stage = ends.max().unwrap_or(0);
         self.delay_accounts(accounts, stage);
         if amount > 0 {
             stage = self.plan_exempt_legs(&[sweep.to_leg(amount)], MinStages::default()).stage;
@@ -315,7 +414,10 @@ impl Planner {
 
     /// A sweep or a refund neither needs nor uses the allowance of a period.
     fn plan_exempt_legs(&mut self, legs: &[Leg], min_stages: MinStages) -> Prediction {
-        let deltas = collect_deltas(&Body::create_transfer(legs.iter().copied()));
+        let deltas = self.collect_readable_deltas(&Body::create_transfer(legs.iter().copied()));
+        if let Some(refusal) = deltas.iter().find_map(|delta| self.check_account(delta)) {
+            return Prediction { refusal: Some(refusal), ..Prediction::default() };
+        }
         let take_periods =
             |delta| self.get_sides(delta).each_mut().map(|side| std::mem::take(&mut side.period));
         let periods = Vec::from_iter(deltas.iter().map(take_periods));
@@ -397,7 +499,10 @@ impl Planner {
             plan.ensure_safe_margin(amount, opposite);
             plan.held_margin = plan.held_margin.max(amount);
             match plan.period.find_needed_remainder(delta.gross[side], plan.cap) {
-                Some(needed) => plan.period.held_amount = plan.period.held_amount.max(needed),
+                Some(needed) => {
+                    plan.ensure_safe_remainder(needed.into(), opposite);
+                    plan.period.held_amount = plan.period.held_amount.max(needed);
+                }
                 // Earlier rows must have used the remainder.
                 None => stage = stage.max(plan.commit_end),
             }
@@ -475,6 +580,7 @@ impl Planner {
             plan.ensure_safe_cap(capped_amount);
             plan.safe_margin -= amounts[side];
             plan.safe_cap -= capped_amount;
+            plan.ensure_safe_remainder(delta.gross[side], opposite);
             plan.period.add_payment(delta.gross[side]);
             stage = stage.max(plan.first_stage);
         }
@@ -498,7 +604,14 @@ impl SidePlan {
     fn ensure_safe_margin(&mut self, amount: u64, opposite: &Self) {
         if amount > self.safe_margin {
             self.first_stage = self.first_stage.max(opposite.commit_end);
-            self.safe_margin = self.margin;
+            self.safe_margin = self.margin.saturating_sub(self.uncertain_margin).max(amount);
+        }
+    }
+
+    /// Waits for the releases of holds, which are commits of both sides, if `amount` depends on them.
+    fn ensure_safe_remainder(&mut self, amount: u128, opposite: &Self) {
+        if self.period.take_pending_amount(amount) {
+            self.first_stage = self.first_stage.max(opposite.commit_end);
         }
     }
 
@@ -535,7 +648,7 @@ pub(super) fn iter_accounts(body: &Body) -> impl Iterator<Item = AccountId> + us
     let list_accounts = |body: &Body| collect_deltas(body).iter().map(|it| it.account).collect();
     let accounts: SmallVec<[AccountId; 4]> = match body {
         Body::Sweep(sweep) => list_accounts(&sweep.to_leg(1).into()),
-        Body::Hold(hold) => [hold.from].into_iter().collect(),
+        Body::Hold(hold) => [hold.from].into_iter().chain(hold.to).collect(),
         Body::Settlement(settlement) => match settlement.action {
             SettlementAction::Capture { to, .. } => to.into_iter().collect(),
             _ => SmallVec::new(),

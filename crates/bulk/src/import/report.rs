@@ -33,6 +33,8 @@ pub struct ImportReport {
     /// The valid or committed sweeps, and captures and refunds of a remainder. `totals` includes what
     /// they move, and `file_total` does not.
     pub rows_without_amount: u64,
+    /// The rows whose predictions depend on an account that the profile cannot read.
+    pub uncertain_rows: u64,
     pub refusal_reasons: BTreeMap<&'static str, u64>,
     /// Of the committed rows, or of the valid rows in a dry run.
     pub totals: Totals,
@@ -96,6 +98,8 @@ pub struct AssetTotal {
     pub minted: Decimal<u128>,
     pub burned: Decimal<u128>,
     pub transferred: Decimal<u128>,
+    /// By new holds.
+    pub held: Decimal<u128>,
 }
 
 impl Totals {
@@ -124,9 +128,13 @@ impl ImportReport {
             self.file_total.0 += record.sum_amounts();
             self.moves_money |= record.moves_money();
             self.has_new_id |= !entry.prediction.is_stored;
+            self.uncertain_rows += if entry.prediction.is_uncertain { row_count } else { 0 };
         }
         let mut add_to_totals = || {
-            entry.record.iter().for_each(|record| record.add_to_totals(&mut self.totals));
+            match entry.get_payment().filter(|_| entry.prediction.is_release) {
+                Some(release) => _ = self.totals.count_row(release.get_asset()),
+                None => entry.record.iter().for_each(|it| it.add_to_totals(&mut self.totals)),
+            }
             if entry.get_payment().is_some_and(PaymentRecord::has_implicit_amount) {
                 self.rows_without_amount += 1;
             }
@@ -191,6 +199,7 @@ impl ImportReport {
         self.skipped += later.skipped;
         self.replayed += later.replayed;
         self.rows_without_amount += later.rows_without_amount;
+        self.uncertain_rows += later.uncertain_rows;
         self.is_forbidden |= later.is_forbidden;
         self.file_total.0 += later.file_total.0;
         self.moves_money |= later.moves_money;
@@ -202,6 +211,7 @@ impl ImportReport {
             let total = self.totals.get_total(addend.asset);
             total.rows += addend.rows;
             total.minted.0 += addend.minted.0;
+            total.held.0 += addend.held.0;
             total.burned.0 += addend.burned.0;
             total.transferred.0 += addend.transferred.0;
         }

@@ -80,6 +80,11 @@ impl ResultsEncoder {
                 row = ResultRow { status, block, replayed, reason, account, message, ..row };
             }
         }
+        if entry.prediction.is_uncertain
+            && matches!(result, RowResult::Valid | RowResult::PredictedRefusal(_))
+        {
+            row.message = Some("depends on an account that the profile cannot read".to_owned());
+        }
         // The next run needs the block to detect an edit, even if this run has not submitted the row.
         row.block = row.block.or(entry.prediction.settlement_block.map(|block| block.0));
         for &line in &entry.lines {

@@ -148,8 +148,18 @@ fn format_question(report: &ImportReport, unterminated_row: Option<&Unterminated
             "{row_count} rows have no amount. TRANSFERRED includes what they would move now, and the total does not.\n"
         );
     }
+    text += &format_uncertainty(report);
     let total = report.file_total.0;
     text + &format!("The total is {total} in minor units. Is that the expected total? [y/N] ")
+}
+
+fn format_uncertainty(report: &ImportReport) -> String {
+    match report.uncertain_rows {
+        0 => String::new(),
+        row_count => format!(
+            "{row_count} rows depend on accounts that the profile cannot read, so their outcomes may differ.\n"
+        ),
+    }
 }
 
 fn show_progress(bar: &ProgressBar, progress: ImportProgress) {
@@ -190,6 +200,9 @@ impl Display for ReportText<'_> {
         if !report.totals.0.is_empty() {
             write!(formatter, "{}", create_totals_table(report))?;
         }
+        if !report.is_submitted {
+            formatter.write_str(&format_uncertainty(report))?;
+        }
         if let Some(path) = &report.results_file {
             writeln!(formatter, "Results: {}", path.display())?;
         }
@@ -211,14 +224,14 @@ fn format_counts(report: &ImportReport) -> String {
     counts.map(|(row_count, label)| format!("{row_count} {label}")).collect::<Vec<_>>().join(", ")
 }
 
-fn create_totals_table(report: &ImportReport) -> Table<5> {
-    let mut table = Table::new(["ASSET", "ROWS", "MINTED", "BURNED", "TRANSFERRED"]);
+fn create_totals_table(report: &ImportReport) -> Table<6> {
+    let mut table = Table::new(["ASSET", "ROWS", "MINTED", "BURNED", "TRANSFERRED", "HELD"]);
     for total in &report.totals.0 {
         let format_sum =
             |Decimal(sum): Decimal<u128>| format_major_units(sum as i128, &total.code, total.scale);
-        let [minted, burned, transferred] =
-            [total.minted, total.burned, total.transferred].map(format_sum);
-        table.add_row([&total.asset, &total.rows, &minted, &burned, &transferred]);
+        let [minted, burned, transferred, held] =
+            [total.minted, total.burned, total.transferred, total.held].map(format_sum);
+        table.add_row([&total.asset, &total.rows, &minted, &burned, &transferred, &held]);
     }
     table
 }
@@ -230,7 +243,7 @@ fn get_advice(report: &ImportReport) -> &'static str {
         }
         ImportReport { dry_run: true, .. } => "Dry run: nothing was applied.",
         ImportReport { is_forbidden: true, .. } => {
-            "The profile's role is too low for some rows. Run the command again with another profile."
+            "The profile's role or account ranges do not permit some rows. Run the command again with another profile."
         }
         ImportReport { unknown: 1.., .. } | ImportReport { is_timed_out: true, .. } => {
             "The cluster stopped answering. Run the same command again: nothing is applied twice."

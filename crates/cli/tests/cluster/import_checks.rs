@@ -1,6 +1,7 @@
 //! An import equals a serial ledger that applies the file in order, and its check predicts that.
 
 mod confirmation;
+mod random_files;
 mod settlement_rows;
 
 use std::process::Stdio;

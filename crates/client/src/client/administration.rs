@@ -42,6 +42,16 @@ impl Client {
         }
     }
 
+    /// Returns the time of `block` or of a later block, in microseconds since the Unix epoch. No
+    /// block after the call has an earlier time.
+    pub async fn fetch_cut_time(&self, block: BlockNumber) -> Result<u64, ClientError> {
+        let mut status = self.wait_for_cut(block).await?;
+        if status.last_cut_time_micros.is_none() {
+            status = self.wait_for_cut(status.last_cut_block + 1).await?;
+        }
+        status.last_cut_time_micros.ok_or(ClientError::UnexpectedResponse)
+    }
+
     /// Returns once later blocks share no allowance of a per-block cap with the current one. Without
     /// early cuts, that is at once. It fails with [`ClientError::Timeout`] while block time stands still.
     pub async fn wait_for_next_cap_window(&self) -> Result<(), ClientError> {

@@ -93,7 +93,7 @@ pub(super) fn decode_settlement(stored: &StoredOperation) -> Option<SettlementRe
     SettlementRecord::decode_operation(&stored.operation).filter(SettlementRecord::has_key_hash)
 }
 
-struct LegacyChain {
+pub(super) struct LegacyChain {
     payment: StoredOperation,
     /// For each leg, the account that a refund pays: its `from` or, for a capture, the first payer.
     payers: Vec<AccountId>,
@@ -104,6 +104,39 @@ struct LegacyChain {
 }
 
 impl LegacyChain {
+    /// `list` has the old settlements of a committed transfer in the order of their indices, and may
+    /// have passed the filter of a scope.
+    pub fn from_list(list: PaymentSettlements) -> Self {
+        let PaymentSettlements { mut payment, state, settlements, .. } = list;
+        let parent_legs = state.map(|state| state.legs).unwrap_or_default();
+        // Records select legs by index, so each hidden leg gets a placeholder.
+        if let Body::Transfer { legs, .. } = &mut payment.operation.body {
+            for (index, &ParentLeg { source, payer, asset, .. }) in
+                parent_legs.iter().enumerate().filter(|it| *it.1 == ParentLeg::HIDDEN)
+            {
+                legs.insert(index, Leg { from: payer, to: source, amount: 0, asset });
+            }
+        }
+        let payers = parent_legs.iter().map(|leg| leg.payer).collect();
+        let mut chain =
+            Self { payment, payers, settlements: BTreeMap::new(), key_indices: BTreeMap::new() };
+        (0..).zip(settlements).for_each(|(index, stored)| chain.add_settlement(index, stored));
+        chain
+    }
+
+    /// See [`crate::Client::find_legacy_settlements`].
+    pub fn find_record(&self, settlement: &Settlement) -> Option<StoredOperation> {
+        let index = *self.key_indices.get(&hash_key(settlement.key))?;
+        let (stored, state) = (&self.settlements[&index], self.compute_state(index));
+        let LegacyCheck::Repeat { outcome, .. } = self.check_settlement(settlement, &state) else {
+            return Some(stored.clone());
+        };
+        let settlement = Settlement { parent_state: Some(state), ..settlement.clone() };
+        let actual_legs = outcome.get_amount().map(|_| get_committed_legs(stored).into());
+        let operation = settlement.into_operation();
+        Some(StoredOperation { operation, outcome, actual_legs, ..stored.clone() })
+    }
+
     /// `state` is the one after all old settlements.
     fn check_settlement(&self, settlement: &Settlement, state: &ParentState) -> LegacyCheck {
         let Some(&index) = self.key_indices.get(&hash_key(settlement.key)) else {

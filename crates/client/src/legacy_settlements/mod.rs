@@ -13,14 +13,16 @@ use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use mergeledger_protocol::client::{
-    Answer, BlockSelector, MAX_READ_KEY_COUNT, Query, Request, Response,
+    Answer, BlockSelector, MAX_READ_KEY_COUNT, MAX_SETTLEMENT_READ_ID_COUNT, Query, Request,
+    Response,
 };
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
-    BlockNumber, LegacyAnswer, LegacyQuery, PaymentId, PaymentSettlements, StoredOperation,
+    BlockNumber, LegacyAnswer, LegacyQuery, PaymentId, PaymentSettlements, Settlement,
+    StoredOperation,
 };
 
-use self::chain::{History, check_settlements, decode_settlement, list_settlements};
+use self::chain::{History, LegacyChain, check_settlements, decode_settlement, list_settlements};
 use self::encoding::SettlementRecord;
 use crate::{Client, ClientError, Consistency};
 
@@ -51,6 +53,32 @@ impl Client {
             (parent.is_legacy(end_block) && debits_payees).then_some(record.payment)
         };
         Ok(records.into_iter().map(find_parent).collect())
+    }
+
+    /// Returns the record of release 0.3.0 or 0.4.0 that has the parent and the key of each of
+    /// `settlements`. If it is the same request, it has the form of a later settlement. `parents` were
+    /// read at `block` or later, and all IDs are ledger-wide.
+    #[doc(hidden)]
+    pub async fn find_legacy_settlements(
+        &self,
+        settlements: &[&Settlement],
+        parents: &[PaymentSettlements],
+        block: BlockNumber,
+    ) -> Result<Vec<Option<StoredOperation>>, ClientError> {
+        let end_block = self.get_cached_config().find_legacy_end_block();
+        let parents = parents.iter().filter(|it| it.payment.may_have_legacy_settlements(end_block));
+        let mut lists = Vec::from_iter(parents.map(|parent| PaymentSettlements {
+            settlements: Vec::new(),
+            needs_legacy_state: true,
+            ..parent.clone()
+        }));
+        for chunk in lists.chunks_mut(MAX_SETTLEMENT_READ_ID_COUNT) {
+            self.add_legacy_settlements(chunk.iter_mut(), block).await?;
+        }
+        let chains = BTreeMap::from_iter(
+            lists.into_iter().map(|it| (it.payment.operation.id, LegacyChain::from_list(it))),
+        );
+        Ok(settlements.iter().map(|it| chains.get(&it.parent)?.find_record(it)).collect())
     }
 
     /// For a node. The client must read all accounts, `block` must be after every old settlement, and

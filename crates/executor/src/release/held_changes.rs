@@ -7,6 +7,7 @@
 //!
 //! The owner applies these changes at the end of the block. They can only raise its allowances.
 
+use mergeledger_types::compute_restored_amounts;
 use serde::{Deserialize, Serialize};
 
 use crate::sort::sort_by_radix;
@@ -33,9 +34,7 @@ pub struct HeldChange {
 impl HeldChange {
     pub fn new(release: HoldRelease, starts: DebitStarts) -> Self {
         let HoldRelease { released, placed_at_micros } = release;
-        let is_counted = |start: Option<u64>| start.is_some_and(|start| placed_at_micros >= start);
-        let restored = starts.map(|start| if is_counted(start) { released } else { 0 });
-        Self { released, restored }
+        Self { released, restored: compute_restored_amounts(released, placed_at_micros, starts) }
     }
 
     /// Returns `None` on overflow, which settlements of one account's holds cannot cause.

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergeledger_types::{Leg, Limits, Operation, PaymentId, PeriodLimits, PeriodUsage};
+use mergeledger_types::{
+    Expiry, Hold, Leg, Limits, Operation, ParentState, PaymentId, PaymentSettlements, PeriodLimits,
+    PeriodUsage, Role, Settlement,
+};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -98,6 +101,7 @@ struct Run {
 /// A ledger that decides the rows in flight in any order and any block, also those of killed runs.
 struct Simulation {
     ledger: SerialLedger,
+    scope: Scope,
     block: BlockNumber,
     window_size: usize,
     /// Each row's legs, and its outcome in file order.
@@ -112,7 +116,8 @@ impl Simulation {
         let planner = Planner {
             projections: SpillMap::new(3),
             period_projections: SpillMap::new(2),
-            ..Planner::new(self.ledger.is_netted)
+            uncertainties: SpillMap::new(2),
+            ..Planner::new(self.ledger.is_netted, self.scope.clone())
         };
         let stages = BTreeMap::new();
         Run { planner, checked_row_count: 0, stages, submitted_indices: Vec::new() }
@@ -126,12 +131,19 @@ impl Simulation {
             let window = start..run.checked_row_count;
             let legs = Vec::from_iter(self.rows[window.clone()].iter().flat_map(|row| &row.0));
             let is_named = |id| legs.iter().any(|leg| leg.from == id || leg.to == id);
-            let accounts = self.ledger.accounts.iter().copied().filter(|it| is_named(it.id));
+            let accounts = self
+                .ledger
+                .accounts
+                .iter()
+                .copied()
+                .filter(|it| is_named(it.id) && self.scope.can_read_account(it.id));
             let stored = self.stored[window.clone()].iter().flatten();
             run.planner.start_window(self.block, accounts, stored).unwrap();
             for index in window.filter(|&index| self.stored[index].is_none()) {
                 let prediction = run.planner.plan_payment(&create_body(&self.rows[index].0));
-                assert_eq!(prediction.refusal, self.rows[index].1, "prediction of row {index}");
+                if self.scope.can_read_all() || !prediction.is_uncertain {
+                    assert_eq!(prediction.refusal, self.rows[index].1, "prediction of row {index}");
+                }
                 run.stages.entry((start, prediction.stage)).or_default().push(index);
             }
         } else if run.submitted_indices.iter().all(|&index| self.stored[index].is_some()) {
@@ -164,7 +176,7 @@ fn create_body(legs: &[Leg]) -> Body {
 }
 
 fn create_planner(is_netted: bool, accounts: impl IntoIterator<Item = Account>) -> Planner {
-    let mut planner = Planner::new(is_netted);
+    let mut planner = Planner::new(is_netted, Role::Admin.into());
     planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty()).unwrap();
     planner
 }
@@ -221,7 +233,7 @@ fn generate_row() -> impl Strategy<Value = Vec<Leg>> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(3000))]
+    #![proptest_config(ProptestConfig::with_cases(4500))]
 
     #[test]
     fn any_order_within_stages_gives_the_outcomes_of_file_order(
@@ -229,14 +241,19 @@ proptest! {
         rows in prop::collection::vec(generate_row(), 1..60),
         (is_netted, seed) in any::<(bool, u64)>(),
         window_size in prop_oneof![1..8usize, 1..80usize],
+        read_accounts in prop::sample::select(&["all", "all", "all", "all", "all", "all", "0-2", "1-3", "1-2"]),
     ) {
+        // Every ledger with ranges nets the legs of a payment.
+        let is_netted = is_netted || read_accounts != "all";
         let ledger = SerialLedger { accounts, is_netted, gross_amounts: HashMap::default() };
         let mut model = ledger.clone();
         let (stored, in_flight_indices) = (vec![None; rows.len()], BTreeSet::new());
         let rows = rows.into_iter().map(|legs| (legs.clone(), model.apply_payment(&legs, true)));
         let rows = rows.collect();
+        let scope = Scope { read_accounts: read_accounts.parse().unwrap(), ..Role::Admin.into() };
+        let block = BlockNumber(0);
         let mut simulation =
-            Simulation { ledger, block: BlockNumber(0), window_size, rows, stored, in_flight_indices };
+            Simulation { ledger, scope, block, window_size, rows, stored, in_flight_indices };
         // Three runs overlap. Each can be killed at any step, and then starts again at once.
         let mut runs = [(); 3].map(|()| simulation.start_run());
         let mut rng = StdRng::seed_from_u64(seed);
@@ -305,7 +322,8 @@ fn refused_rows_that_would_commit_together_get_separate_stages() {
 
 #[test]
 fn memory_does_not_grow_with_the_changed_accounts() {
-    let mut planner = Planner { projections: SpillMap::new(49), ..Planner::new(true) };
+    let mut planner =
+        Planner { projections: SpillMap::new(49), ..Planner::new(true, Role::Admin.into()) };
     let mut plan_window = |id, amount| {
         let overdraft = Limits { floor: -100, ..Limits::default() };
         let accounts = [create_account(0, 0, Limits::default()), create_account(id, 0, overdraft)];
@@ -319,4 +337,46 @@ fn memory_does_not_grow_with_the_changed_accounts() {
             assert_eq!(plan_window(id, amount), is_committed, "{amount} from account {id}");
         }
     }
+}
+
+/// Account 1 pays accounts that the credential cannot read.
+#[test]
+fn payouts_to_unreadable_accounts_share_a_stage_while_the_funds_suffice() {
+    let scope = Scope { read_accounts: "1".parse().unwrap(), ..Role::Admin.into() };
+    let mut planner = Planner::new(true, scope);
+    let accounts = [create_account(1, 40, Limits::default())];
+    planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty()).unwrap();
+    let stages =
+        [2, 3, 4, 2, 5, 6].map(|to| planner.plan_payment(&create_leg(1, to, 10).into()).stage);
+    assert_eq!(stages, [0, 0, 0, 1, 2, 3]);
+}
+
+/// readers-12.
+#[test]
+fn release_restores_a_daily_cap_for_later_stages_and_windows() {
+    let hold = Hold::new(AccountId(1), 60, ASSET, Expiry::AfterSeconds(900));
+    let state = Some(ParentState::from_hold(&hold, 5));
+    let operation = Operation { id: PaymentId(1), body: Body::Hold(hold) };
+    let payment = StoredOperation::new(operation, Outcome::new(BlockNumber(0), None));
+    let (settlements, next_cursor, needs_legacy_state) = Default::default();
+    let parent =
+        PaymentSettlements { payment, state, settlements, next_cursor, needs_legacy_state };
+    let periods = PeriodLimits::new([Some(100), None, None, None], 0);
+    let payer = create_account(1, 1000, Limits { periods, ..Limits::default() });
+    let payer = Account { held: 60, period_usage: PeriodUsage::new(0, [60, 0, 0, 0]), ..payer };
+    let accounts = [payer, create_account(2, 0, Limits::default())];
+    let plan_transfer = |planner: &mut Planner, amount| {
+        let prediction = planner.plan_payment(&create_leg(1, 2, amount).into());
+        (prediction.stage, prediction.refusal.is_none())
+    };
+
+    let mut planner = create_planner(true, accounts);
+    planner.set_parents(BlockNumber(0), vec![parent]).unwrap();
+    planner.plan_settlement(
+        &Settlement::new(PaymentId(1), PaymentId(2), SettlementAction::Void),
+        ASSET,
+    );
+    assert_eq!([40, 10].map(|it| plan_transfer(&mut planner, it)), [(0, true), (1, true)]);
+    planner.start_window(BlockNumber(0), accounts.into_iter(), std::iter::empty()).unwrap();
+    assert_eq!([50, 1].map(|it| plan_transfer(&mut planner, it)), [(0, true), (1, false)]);
 }
