@@ -1,6 +1,6 @@
 # rules-6: A batch with five different requests under one settlement key never finishes
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested 0.5.0. The tester `parents` of 0.6.0, also a model, found it again as parents-3, with the same trigger and cause. About 1 in 1,000 of its random batches with few keys hit it.
 
@@ -11,6 +11,8 @@ Status: partly fixed
 **Fix.** If a rejected batch has a pending settlement with the ID of an answered one, the client resends only its pending operations. Each attempt then decides four more, until the call's timeout.
 Other batches keep their position in the queue, which a new request ID would lose. Letting the node repeat a batch while it makes progress would have kept a batch of 100,000 such requests for as many blocks.
 
-**What remains.** Five or more such requests for a payment that does not exist are `unknown`, as is every `payment_not_found` after a resend.
+Five or more such requests for a payment that does not exist were still `unknown`, as is every `payment_not_found` after a resend.
+So under rules 6, a block also refuses at once each contestant of a key that could not commit by itself, and executes the first of the others. It already did that for different credentials.
 
-**Test.** `test_batch_with_many_requests_under_one_settlement_key_finishes`.
+**Tests.** `test_batch_with_many_requests_under_one_settlement_key_finishes` and `one_block_refuses_all_requests_under_one_key_for_a_missing_payment`.
+`contested_key_is_a_conflict_only_once_it_has_a_record` keeps its assertion for rules 5, and has a new case of an unused key for rules 6.

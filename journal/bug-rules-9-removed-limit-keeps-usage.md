@@ -1,6 +1,6 @@
 # rules-9: A period cap that one block removes and adds again keeps its usage
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested 0.5.0.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause**, as read. `StagedLimits` keeps only a block's final limits, so `change_limits` runs once. A restore folds updates in the same way.
 
-**Proposed fix**, not tried. Apply `change_limits` per update in both, under a new rules version.
+**Fix.** Under rules 6, each update changes the usage by itself, in the block's order. A restore does the same from the first block of rules 6 on, which restore points now carry, also through further restores.
 
-**Test.** The expected failure `test_cap_that_one_block_removes_and_adds_has_no_usage`.
+**Cost.** One field in the configuration and in restore points. A restore point that predates the activation of rules 6 lacks that block, so its tails replay as under rules 5 until the next point is written.
+
+**Tests.** `cap_that_one_block_removes_and_adds_has_no_usage`, the system test of that name, and `replay_into_any_shard_count_equals_execution`. The two reference models of period usage now also apply each update by itself under rules 6.
+A script with the binary of 0.5.0 made such updates before and after the upgrade. Two successive restores kept every usage.

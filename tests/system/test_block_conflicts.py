@@ -12,7 +12,6 @@ from harness.small_ledger import start_small_ledger
 pytestmark = pytest.mark.resources(seconds=5, core_count=1, memory_gib=0.5)
 
 
-@pytest.mark.known_bug("rules-8")
 def test_valid_capture_commits_after_refused_ones():
     cluster, frozen_payees = start_small_ledger({1: 100, 2: 0}, shard_count=1), range(10, 20)
     cluster.create_accounts(*frozen_payees, credits_frozen=True)
@@ -24,7 +23,6 @@ def test_valid_capture_commits_after_refused_ones():
     check_promise(outcomes[-1] == "committed", f"the outcomes are {outcomes}")
 
 
-@pytest.mark.known_bug("rules-9")
 def test_cap_that_one_block_removes_and_adds_has_no_usage():
     """Either order of the updates is valid. Where the cap remains, the removal was first."""
     cluster, accounts = start_small_ledger({1: 0}, shard_count=1), range(10, 74)

@@ -156,6 +156,7 @@ mod tests {
             replay_start_block: None,
             earlier_periods: Vec::new(),
             legacy_end_block: None,
+            protocol_6_block: None,
             suspension_periods: Vec::new(),
             block_interval: Default::default(),
             last_cut_block: BlockNumber(block),

@@ -62,6 +62,9 @@ pub struct RestorePoint {
     /// See [`ClusterConfig::find_legacy_end_block`]. `None` in a release before 0.5.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub legacy_end_block: Option<BlockNumber>,
+    /// See [`ClusterConfig::find_protocol_6_block`]. `None` in a release before 0.6.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol_6_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspension_periods: Vec<SuspensionPeriod>,
     /// Estimates the times of blocks near `last_cut_block`. With early cuts, it is their mean.
@@ -110,6 +113,7 @@ impl RestorePoint {
             replay_start_block: config.find_replay_start_block(),
             earlier_periods: config.earlier_periods.clone(),
             legacy_end_block: Some(config.find_legacy_end_block()),
+            protocol_6_block: Some(config.find_protocol_6_block()),
             suspension_periods: Vec::from_iter(config.unrestorable_blocks.iter().map(|blocks| {
                 SuspensionPeriod { first_block: blocks.start, end_block: Some(blocks.end) }
             })),

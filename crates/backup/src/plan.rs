@@ -175,6 +175,7 @@ pub fn plan_restore(
         earlier_gaps,
         unrestorable_blocks,
         legacy_end_block: point.legacy_end_block,
+        protocol_6_block: point.protocol_6_block,
         earlier_periods: list_execution_periods(point, points, restored_block),
         supply_differences: Vec::new(),
     };

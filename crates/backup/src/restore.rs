@@ -88,7 +88,8 @@ pub(crate) fn replay_outcomes(
         |permille| report_progress(permille / 2),
         |source, decided| replay.apply_block(source, decided),
     )?;
-    let mut replay = replay.apply_limit_updates(plan.point.replay_start_block)?;
+    let mut replay =
+        replay.apply_limit_updates(plan.point.replay_start_block, plan.point.protocol_6_block)?;
     if replay.needs_blocks() {
         let report_progress = |permille| report_progress(500 + permille / 2);
         visit_outcomes(archive, plan, &blocks, report_progress, |_, decided| {

@@ -59,8 +59,8 @@ impl BatchResult {
         self.unknown_cause.as_ref()
     }
 
-    /// Returns the stored ID of operation `index`, if that is a settlement in a namespace, or repeats
-    /// one of release 0.3.0 or 0.4.0. Any other operation is found under its own ID.
+    /// Returns the stored ID of operation `index`, if that is a settlement in a namespace, one whose
+    /// derived ID another key occupies, or a repeat of one of release 0.3.0 or 0.4.0. Any other operation is found under its own ID.
     pub fn find_legacy_id(&self, index: usize) -> Option<PaymentId> {
         self.legacy_ids.get(&(index as u32)).copied()
     }

@@ -53,6 +53,22 @@ impl<'a> RepeatFilter<'a> {
         }
     }
 
+    /// Skips a settlement whose ID has the record of another parent or key, so that its writer can
+    /// give it another ID.
+    fn compute_disposition(
+        self,
+        body: BodyView,
+        actor: ActorId,
+        first: &StoredOperation,
+    ) -> Disposition {
+        if self.rules_version >= RulesVersion::PROTOCOL_6
+            && body.collides_with(BodyView::from(&first.operation.body))
+        {
+            return Disposition::Skipped;
+        }
+        self.compare_with_stored(body, actor, first)
+    }
+
     fn compare_with_stored(
         self,
         body: BodyView,
@@ -119,7 +135,7 @@ pub fn deduplicate_operations(
             stored = later_hits;
             let actor = operations.get_actor(index as usize);
             dispositions
-                .push((index, filter.compare_with_stored(operations.get_body(row), actor, first)));
+                .push((index, filter.compute_disposition(operations.get_body(row), actor, first)));
         } else if earlier_ids.iter().any(|ids| ids.contains_id(row.id)) {
             unresolved_indices.push(index);
             if row.id.is_settlement() {
@@ -178,7 +194,7 @@ pub fn resolve_repeats(
                 continue;
             }
             dispositions
-                .push((position, filter.compare_with_stored(item.get_body(), actor, first)));
+                .push((position, filter.compute_disposition(item.get_body(), actor, first)));
             continue;
         }
         let id = item.row.id;

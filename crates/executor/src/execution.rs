@@ -94,7 +94,7 @@ impl StagedBlock {
             cap_window: (input.cap_window)
                 .map(|number| CapWindowChange { number, added_amounts: Vec::new() }),
         };
-        let owner = Owner::new(options.shard_count, input.block, input.timestamp_micros);
+        let owner = Owner::new(options, input.block, input.timestamp_micros);
         let operations = input.operations;
         let version1_pass = (!options.has_netting()).then(version1::Pass::default);
         (

@@ -115,6 +115,9 @@ pub fn derive_outcomes(
     }
     let skipped = dispositions.iter().filter(|entry| match entry.1 {
         Disposition::Contests(first) => !is_recorded(block, first, dispositions),
+        Disposition::Repeats(first) => {
+            find_disposition(dispositions, first) == Some(Disposition::Skipped)
+        }
         disposition => disposition == Disposition::Skipped,
     });
     let skipped_indices = skipped.map(|entry| entry.0 - queue_length).collect();

@@ -80,11 +80,11 @@ impl Target {
 }
 
 impl Owner {
-    pub fn new(shard_count: ShardCount, block: BlockNumber, timestamp_micros: u64) -> Self {
+    pub fn new(options: ExecutionOptions, block: BlockNumber, timestamp_micros: u64) -> Self {
         Self {
-            shard_count,
+            shard_count: options.shard_count,
             block,
-            staged_limits: StagedLimits::new(timestamp_micros),
+            staged_limits: StagedLimits::new(timestamp_micros, options.rules_version),
             usages: Vec::new(),
             large_amounts: LargeAmounts::default(),
             extensions: UsageExtensions::default(),
@@ -158,7 +158,7 @@ impl Owner {
                 if !(Account { limits, ..account }).is_within_limits() {
                     return Err(RefusalReason::BalanceOutsideLimits);
                 }
-                self.staged_limits.set_limits(index, limits);
+                self.staged_limits.set_limits(index, &account, limits);
                 Ok(())
             }
         }

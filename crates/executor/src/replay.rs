@@ -277,17 +277,19 @@ impl Replay {
     }
 
     /// Ends the first pass. Unless a block follows `start_block` or is in an earlier period, its updates
-    /// of one account may have applied in any order.
+    /// of one account may have applied in any order. From `protocol_6_block` on, each update changes the
+    /// period usage by itself.
     pub fn apply_limit_updates(
         mut self,
         start_block: Option<BlockNumber>,
+        protocol_6_block: Option<BlockNumber>,
     ) -> Result<UsageReplay, ReplayError> {
         let mut updates = std::mem::take(&mut self.updates);
         updates.sort_by_key(|update| (update.account, update.block, update.rank, update.id));
         for updates in updates.chunk_by(|left, right| left.account == right.account) {
             let shard = self.get_target_count().get_account_shard(updates[0].account);
             let target = self.targets[shard.to_index()].as_mut().expect("an update has a target");
-            apply_updates(target, updates, start_block)?;
+            apply_updates(target, updates, start_block, protocol_6_block)?;
         }
         self.targets.iter_mut().flatten().try_for_each(Target::apply_held_differences)?;
         Ok(UsageReplay(self))
@@ -488,6 +490,7 @@ fn apply_updates(
     Target { state: LedgerState { table, .. }, recount, .. }: &mut Target,
     updates: &[Update],
     start_block: Option<BlockNumber>,
+    protocol_6_block: Option<BlockNumber>,
 ) -> Result<(), ReplayError> {
     let account = updates[0].account;
     let missing = ReplayError::Inconsistent(account, "has updates, but is never created");
@@ -515,13 +518,20 @@ fn apply_updates(
         {
             return Err(ReplayError::UnorderedUpdates { account, block });
         }
-        if !have_equal_counters(&old_limits.periods, &new_limits.periods) {
-            let time = BlockTime { block, timestamp_micros };
-            let transition =
-                Transition { time, old_limits: old_limits.periods, new_limits: new_limits.periods };
-            recount.add_transition(table, index, transition);
+        let is_per_update = protocol_6_block.is_some_and(|first_block| block >= first_block);
+        for updates in block_updates.chunks(if is_per_update { 1 } else { block_updates.len() }) {
+            let new_limits = updates.iter().fold(old_limits, apply_update);
+            if !have_equal_counters(&old_limits.periods, &new_limits.periods) {
+                let time = BlockTime { block, timestamp_micros };
+                let transition = Transition {
+                    time,
+                    old_limits: old_limits.periods,
+                    new_limits: new_limits.periods,
+                };
+                recount.add_transition(table, index, transition);
+            }
+            old_limits = new_limits;
         }
-        old_limits = new_limits;
     }
     table.replace_limits(index, limits);
     Ok(())

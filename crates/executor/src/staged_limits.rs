@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_types::{Account, Limits};
+use mergeledger_protocol::rules::RulesVersion;
+use mergeledger_types::{Account, Limits, PeriodUsage};
 
 use crate::cap_window::CapWindow;
 use crate::table::{AccountIndex, BasicAccount};
@@ -11,8 +12,10 @@ const FILTER_WORD_COUNT: usize = 32;
 
 pub struct StagedLimits {
     timestamp_micros: u64,
+    rules_version: RulesVersion,
     pub cap_window: Option<CapWindow>,
-    updates: BTreeMap<AccountIndex, Limits>,
+    /// The limits and the period usage after each account's last update.
+    updates: BTreeMap<AccountIndex, (Limits, PeriodUsage)>,
     /// Has a bit for each key of `updates`, so that most accounts need no search.
     filter: [u64; FILTER_WORD_COUNT],
 }
@@ -23,9 +26,10 @@ fn locate_filter_bit(index: AccountIndex) -> (usize, u64) {
 }
 
 impl StagedLimits {
-    pub fn new(timestamp_micros: u64) -> Self {
+    pub fn new(timestamp_micros: u64, rules_version: RulesVersion) -> Self {
         Self {
             timestamp_micros,
+            rules_version,
             cap_window: None,
             updates: BTreeMap::new(),
             filter: [0; FILTER_WORD_COUNT],
@@ -36,10 +40,18 @@ impl StagedLimits {
         self.updates.is_empty()
     }
 
-    pub fn set_limits(&mut self, index: AccountIndex, limits: Limits) {
+    /// `account` is the table's.
+    pub fn set_limits(&mut self, index: AccountIndex, account: &Account, limits: Limits) {
         let (word_index, bit) = locate_filter_bit(index);
         self.filter[word_index] |= bit;
-        self.updates.insert(index, limits);
+        let (old_limits, usage) = match self.updates.get(&index) {
+            // Earlier rules change the usage once, from the stored limits to the block's final ones.
+            Some(&update) if self.rules_version >= RulesVersion::PROTOCOL_6 => update,
+            _ => (account.limits, account.period_usage),
+        };
+        let usage =
+            usage.change_limits(&old_limits.periods, &limits.periods, self.timestamp_micros);
+        self.updates.insert(index, (limits, usage));
     }
 
     #[inline(always)]
@@ -50,7 +62,7 @@ impl StagedLimits {
 
     /// Returns the limits that the block would store for an account that has `stored_limits`.
     pub fn get_limits(&self, index: AccountIndex, stored_limits: Limits) -> Limits {
-        self.updates.get(&index).copied().unwrap_or(stored_limits)
+        self.updates.get(&index).map_or(stored_limits, |update| update.0)
     }
 
     /// Gives the table's `account` the limits and the period usage at the start of the block. Its
@@ -59,9 +71,7 @@ impl StagedLimits {
     pub fn stage_account(&self, index: AccountIndex, account: Account) -> Account {
         let update = self.may_have_update(index).then(|| self.updates.get(&index)).flatten();
         let (periods, usage) = (account.limits.periods, account.period_usage);
-        let mut staged = if let Some(&limits) = update {
-            let period_usage =
-                usage.change_limits(&periods, &limits.periods, self.timestamp_micros);
+        let mut staged = if let Some(&(limits, period_usage)) = update {
             Account { limits, period_usage, ..account }
         } else {
             Account { period_usage: usage.advance_time(&periods, self.timestamp_micros), ..account }
@@ -95,6 +105,6 @@ impl StagedLimits {
 
     /// Sorted by account index.
     pub fn into_updates(self) -> Vec<(AccountIndex, Limits)> {
-        self.updates.into_iter().collect()
+        self.updates.into_iter().map(|(index, (limits, _))| (index, limits)).collect()
     }
 }

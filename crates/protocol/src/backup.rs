@@ -65,6 +65,9 @@ pub struct OriginDetails {
     /// See [`crate::config::ClusterConfig::origin_legacy_end_block`].
     #[serde(default)]
     pub legacy_end_block: Option<BlockNumber>,
+    /// See [`crate::config::ClusterConfig::origin_protocol_6_block`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol_6_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_periods: Vec<ExecutionPeriod>,
     /// Only in a node's status: the balances of the shards that it has restored, minus their supply.

@@ -72,6 +72,9 @@ pub struct ClusterConfig {
     /// [`Self::find_legacy_end_block`] of the ledger of `origin`, unless its backup predates 0.5.0.
     #[serde(default)]
     pub origin_legacy_end_block: Option<BlockNumber>,
+    /// [`Self::find_protocol_6_block`] of the ledger of `origin`, unless its backup predates 0.6.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin_protocol_6_block: Option<BlockNumber>,
     /// Of the ledgers before the restore, ascending. Releases up to 0.5.0 did not record them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_periods: Vec<ExecutionPeriod>,
@@ -251,6 +254,7 @@ impl ClusterConfig {
             earlier_gaps: Vec::new(),
             unrestorable_blocks: Vec::new(),
             origin_legacy_end_block: None,
+            origin_protocol_6_block: None,
             earlier_periods: Vec::new(),
             max_removed_node: None,
             max_open_holds_per_shard: None,
@@ -269,10 +273,24 @@ impl ClusterConfig {
 
     /// Returns a block from which on no transfer has settlements of releases 0.3.0 and 0.4.0.
     pub fn find_legacy_end_block(&self) -> BlockNumber {
-        let activation = self.rules.iter().find(|rules| rules.version >= RulesVersion::WALLET);
+        self.find_activation_block(RulesVersion::WALLET, self.origin_legacy_end_block)
+    }
+
+    /// Returns the first block of history that has executed under [`RulesVersion::PROTOCOL_6`].
+    pub fn find_protocol_6_block(&self) -> BlockNumber {
+        self.find_activation_block(RulesVersion::PROTOCOL_6, self.origin_protocol_6_block)
+    }
+
+    /// Also covers restored blocks. `origin_block` is the result in the ledger of `origin`.
+    fn find_activation_block(
+        &self,
+        version: RulesVersion,
+        origin_block: Option<BlockNumber>,
+    ) -> BlockNumber {
+        let activation = self.rules.iter().find(|rules| rules.version >= version);
         let first_block = activation.map_or(BlockNumber(u64::MAX), |rules| rules.first_block);
         let restored_end = self.origin.map_or(BlockNumber(0), |origin| origin.restored_block + 1);
-        first_block.max(restored_end.min(self.origin_legacy_end_block.unwrap_or(restored_end)))
+        first_block.max(restored_end.min(origin_block.unwrap_or(restored_end)))
     }
 
     /// Returns the earliest block after which stored outcomes determine every account. History keeps

@@ -49,6 +49,7 @@ impl FoundingPermit {
         config.earlier_gaps.clone_from(&self.origin_details.earlier_gaps);
         config.unrestorable_blocks.clone_from(&self.origin_details.unrestorable_blocks);
         config.origin_legacy_end_block = self.origin_details.legacy_end_block;
+        config.origin_protocol_6_block = self.origin_details.protocol_6_block;
         config.earlier_periods.clone_from(&self.origin_details.earlier_periods);
     }
 }

@@ -10,6 +10,7 @@
 //! Such an ID is routed by its family, so it is in its parent's shard for every shard count.
 //! Unrelated payments can have the same family, and a caller can choose one, because XXH3 is
 //! invertible. History stores these IDs, so another derivation would make a retry a new settlement.
+//! The ID check of a node gives a settlement another hash if this one is occupied.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,9 +30,15 @@ impl PaymentId {
         self.0 & MARKER_MASK == MARKER
     }
 
-    /// Returns the ID of the settlement of this payment that has `key`.
+    /// Returns the ID under which the settlement of this payment with `key` is submitted. It is also
+    /// the stored ID, unless another parent or key has taken it first.
     pub fn derive_settlement_id(self, key: Self) -> Self {
         let hash = xxh3_64([self.0.to_le_bytes(), key.0.to_le_bytes()].as_flattened());
+        self.derive_member_id(hash)
+    }
+
+    /// Returns the settlement ID in this payment's family that has the low 40 bits of `hash`.
+    pub fn derive_member_id(self, hash: u64) -> Self {
         Self(self.derive_family_id().0 | (u128::from(hash) & HASH_MASK).max(1))
     }
 

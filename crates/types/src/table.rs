@@ -257,6 +257,10 @@ impl OperationTable {
         }
     }
 
+    pub fn set_id(&mut self, index: usize, id: PaymentId) {
+        self.rows[index].id = id;
+    }
+
     pub fn get_operation(&self, index: usize) -> Operation {
         let row = &self.rows[index];
         Operation { id: row.id, body: self.get_body(row).to_body() }

@@ -116,6 +116,14 @@ impl<'a> BodyView<'a> {
         }
     }
 
+    /// Returns whether this is a settlement, and `other`, which has the same ID, is not a request for
+    /// the same parent and key.
+    #[inline]
+    pub fn collides_with(self, other: BodyView) -> bool {
+        let find_pair = |body: BodyView| body.get_settlement().map(|it| (it.parent, it.key));
+        find_pair(self).is_some_and(|pair| find_pair(other) != Some(pair))
+    }
+
     /// Validates the body, and that a caller may submit it with `id`.
     #[inline]
     pub fn validate_operation(self, id: PaymentId) -> Result<(), InvalidOperation> {

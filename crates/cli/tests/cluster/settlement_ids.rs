@@ -34,19 +34,53 @@ fn commit_parents([shop, other]: &[HttpClient; 2]) {
     assert_eq!(parents[0].derive_family_id(), parents[1].derive_family_id());
 }
 
-/// tenants-1. The inverse of XXH3 gave the first key for the second.
+/// The key of the first tenant, and the one that XXH3's inverse gives the second for the same ID.
+const COLLIDING_KEYS: [&str; 2] =
+    ["0190163d-8694-739b-aea5-966c26f8ad91", "9b81be93-6e83-9739-db97-9083e96dd4df"];
+
+/// Asserts that each tenant's refund has committed once, and that `results` have their IDs.
+fn assert_separate_refunds(tenants: &[HttpClient; 2], results: [Value; 2]) {
+    assert_ne!(results[0]["settlement_id"], results[1]["settlement_id"]);
+    for (index, parent) in ["order-1", FOREIGN_PARENT].into_iter().enumerate() {
+        let (http, key, id) =
+            (&tenants[index], COLLIDING_KEYS[index], &results[index]["settlement_id"]);
+        assert_fields(
+            &results[index],
+            json!({"status": "committed", "amount": "10", "replayed": null}),
+        );
+        let expected = json!({"status": "committed", "settlement_id": id, "replayed": true});
+        assert_fields(&refund_payment(http, parent, key), expected);
+        let request = json!({"type": "refund", "payment_id": parent, "key": key, "amount": 1});
+        assert_eq!(http.submit_operations(&[request])[0]["reason"], "id_conflict");
+        let list = http.get_path(&format!("/v1/payments/{parent}/settlements")).expect_status(200);
+        assert_eq!(list["settlements"].as_array().unwrap().len(), 1, "{list}");
+        let record = http.get_path(&format!("/v1/payments/{}", id.as_str().unwrap()));
+        assert_eq!(record.expect_status(200)["legs"], list["settlements"][0]["legs"]);
+    }
+}
+
+/// tenants-1
 #[test]
-#[should_panic(expected = "id_conflict")]
-fn known_bug_key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace() {
+fn key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace() {
     let (cluster, _) = start_cluster("");
     let tenants @ [shop, other] = &create_tenants(&cluster);
     commit_parents(tenants);
-    let foreign = refund_payment(other, FOREIGN_PARENT, "9b81be93-6e83-9739-db97-9083e96dd4df");
-    let own = refund_payment(shop, "order-1", "0190163d-8694-739b-aea5-966c26f8ad91");
-    for result in [foreign, own] {
-        assert_eq!(result["status"], "committed", "{result}");
-        assert_fields(&result, json!({"amount": "10", "replayed": null}));
-    }
+    let foreign = refund_payment(other, FOREIGN_PARENT, COLLIDING_KEYS[1]);
+    let own = refund_payment(shop, "order-1", COLLIDING_KEYS[0]);
+    assert_separate_refunds(tenants, [own, foreign]);
+    assert_eq!(cluster.audit_reachable_nodes("--from-block 1")["ok"], true);
+}
+
+#[test]
+fn concurrent_settlements_with_one_derived_id_both_commit() {
+    let (cluster, _) = start_cluster("");
+    let tenants @ [shop, other] = &create_tenants(&cluster);
+    commit_parents(tenants);
+    let results = std::thread::scope(|scope| {
+        let foreign = scope.spawn(|| refund_payment(other, FOREIGN_PARENT, COLLIDING_KEYS[1]));
+        [refund_payment(shop, "order-1", COLLIDING_KEYS[0]), foreign.join().unwrap()]
+    });
+    assert_separate_refunds(tenants, results);
 }
 
 /// Returns two IDs whose holds have the same expiry ID.

@@ -161,7 +161,7 @@ impl SettlementPlan {
             )
         });
         // The first refusal by a limit. It is as valid for every request with the same legs.
-        let mut first_refusal = None;
+        let (mut first_refusal, mut deferral_count) = (None, 0);
         for &Member { position, admission, void_link } in &*members {
             let settlement = get_settlement(worklist, position);
             let legs = family.state.plan_settlement(settlement, self.timestamp_micros);
@@ -187,7 +187,18 @@ impl SettlementPlan {
                         {
                             *refusal
                         }
-                        _ => defer_operation(worklist, position),
+                        // A block may reserve only one waiting settlement, so a further one could
+                        // reach `MAX_AGE` before its turn. Its writer appends it again instead.
+                        _ if self.can_skip
+                            && deferral_count >= MAX_AGE
+                            && position >= worklist.get_queue_length() =>
+                        {
+                            Disposition::Skipped
+                        }
+                        _ => {
+                            deferral_count = deferral_count.saturating_add(1);
+                            defer_operation(worklist, position)
+                        }
                     }
                 }
                 (_, Ok(legs)) => {

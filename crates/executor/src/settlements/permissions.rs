@@ -1,7 +1,8 @@
-//! Chooses which request executes if callers with different scopes use one settlement ID.
+//! Chooses which request executes if different requests or callers use one settlement ID.
 //!
 //! Deduplication takes the first request, and gives its result to the repeats. But a denial
-//! depends on the caller, and must neither reach another caller nor delay it.
+//! depends on the caller, and must neither reach another caller nor delay it. And requests that leave
+//! the ID unused must not take one block each.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use mergeledger_types::RefusalReason;
 
 use super::plan::{PlanInput, create_refusal, get_settlement};
 use crate::deduplication::compare_with_first;
-use crate::worklist::{Disposition, Position};
+use crate::worklist::{Disposition, Position, Worklist};
 
 /// Refuses each such request that could not commit by itself. If that is the first one, the next
 /// other request replaces it in `positions`, which stay ascending.
@@ -35,7 +36,10 @@ pub(super) fn select_permitted_requests(
     }
     let mut replacements = BTreeMap::new();
     for (first, mut indices) in groups {
-        if indices.iter().all(|&index| get_actor(dispositions[index].0) == get_actor(first)) {
+        let shares_result = |&(position, disposition): &(Position, Disposition)| {
+            disposition == Disposition::Repeats(first) && get_actor(position) == get_actor(first)
+        };
+        if indices.iter().all(|&index| shares_result(&dispositions[index])) {
             continue;
         }
         indices.sort_unstable_by_key(|&index| dispositions[index].0);
@@ -62,6 +66,22 @@ pub(super) fn select_permitted_requests(
     if !replacements.is_empty() {
         positions.iter_mut().for_each(|it| *it = replacements.get(it).copied().unwrap_or(*it));
         positions.sort_unstable();
+    }
+}
+
+/// Skips each settlement whose ID an earlier request has for another parent or key. Its writer then
+/// checks it again.
+pub(super) fn skip_colliding_requests(
+    worklist: Worklist,
+    dispositions: &mut [(Position, Disposition)],
+) {
+    let get_body = |position| worklist.get_item(position).get_body();
+    for (position, disposition) in dispositions {
+        if let Disposition::Contests(first) = *disposition
+            && get_body(*position).collides_with(get_body(first))
+        {
+            *disposition = Disposition::Skipped;
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use mergeledger_types::{
 use super::family::{
     Admission, Family, Reservations, compute_hold_change, get_released_amount, is_release,
 };
-use super::permissions::select_permitted_requests;
+use super::permissions::{select_permitted_requests, skip_colliding_requests};
 use super::{FindParentState, SettlementEffects};
 use crate::combiner::LinkList;
 use crate::hash::HashSeed;
@@ -101,6 +101,8 @@ pub(super) struct Member {
 #[derive(Default)]
 pub struct SettlementPlan {
     pub(super) timestamp_micros: u64,
+    /// Whether the block's rules can return a settlement to its writer.
+    pub(super) can_skip: bool,
     /// In order of position, and parallel to the first hold changes of `effects`.
     pub(super) prepared_changes: Vec<PreparedChange>,
     /// The new holds for which the shard's limit has no room after all earlier ones.
@@ -137,15 +139,17 @@ impl SettlementPlan {
     ) -> (Self, LinkList) {
         let PlanInput { worklist, holds, timestamp_micros, .. } = input;
         let mut positions = positions.to_vec();
-        if input.options.rules_version >= RulesVersion::PROTOCOL_6 {
+        let can_skip = input.options.rules_version >= RulesVersion::PROTOCOL_6;
+        if can_skip {
             select_permitted_requests(input, &mut positions, dispositions);
+            skip_colliding_requests(worklist, dispositions);
         }
         let free_hold_count =
             (input.max_open_hold_count as usize).saturating_sub(holds.get_hold_count());
         #[cfg(feature = "planted-bugs")]
         let free_hold_count =
             free_hold_count + usize::from(is_planted(PlantedBug::HoldLimitIsOneHigher));
-        let mut plan = Self { timestamp_micros, free_hold_count, ..Self::default() };
+        let mut plan = Self { timestamp_micros, can_skip, free_hold_count, ..Self::default() };
         plan.prepared_changes.reserve(positions.len());
         plan.effects.hold_changes.reserve(positions.len() + positions.len() / 8);
         let mut deltas =

@@ -2,6 +2,7 @@
 
 use mergeledger_executor::{HashSeed, ShardLedger};
 use mergeledger_protocol::digest::ShardDigest;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 
 use crate::operations::*;
@@ -20,7 +21,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let mut row = Row::with_balances(1, &[2000]);
+        let mut row = Row::with_balances(1, &[2000]).use_rules_version(RulesVersion::WALLET);
         let hold = Hold::new(AccountId(0), 600, ASSET, Expiry::AfterSeconds(60));
         row.execute_block(&[Operation { id: HOLD, body: Body::Hold(hold) }]);
         row.actor = ActorId(3);

@@ -15,7 +15,7 @@ pub const MONTH_START_MICROS: u64 = 1_835_481_600_000_000;
 pub struct Scenario {
     shard_count: u16,
     /// Applies from `first_netting_block` on.
-    rules_version: RulesVersion,
+    pub rules_version: RulesVersion,
     first_netting_block: BlockNumber,
     clock: Clock,
     /// Ends with enough empty blocks to decide every deferred payment.
@@ -34,6 +34,7 @@ impl Scenario {
         let mut reference =
             Reference::new(ShardCount(self.shard_count), self.first_netting_block, self.clock);
         reference.names_debits_first = self.rules_version >= RulesVersion::PROTOCOL_6;
+        reference.changes_usage_per_update = self.rules_version >= RulesVersion::PROTOCOL_6;
         reference
     }
 }

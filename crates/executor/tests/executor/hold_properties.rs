@@ -293,7 +293,7 @@ proptest! {
         let ((row, blocks), mut rng) = (execute_scenario(seed), StdRng::seed_from_u64(seed));
         let (replicas, ids) = (copy_blocks(&row, &blocks), list_ids(&blocks));
         let last_index = rng.random_range(0..blocks.len());
-        let mut backup = Backup { checkpoints: Vec::new(), blocks: Vec::new(), start_block: Some(BlockNumber(0)), order_seed: seed };
+        let mut backup = Backup { checkpoints: Vec::new(), blocks: Vec::new(), start_block: Some(BlockNumber(0)), protocol_6_block: Some(BlockNumber(0)), order_seed: seed };
         for (shard, replica) in replicas.iter().enumerate() {
             let effects = Vec::from_iter(blocks.iter().map(|it| it.report.finished[shard].effects.clone()));
             let mut checkpoints = vec![Row::new(row.shard_count.0).ledgers[shard].encode_checkpoint()];

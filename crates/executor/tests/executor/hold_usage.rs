@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use mergeledger_executor::compute_first_shard;
 use mergeledger_types::{RefusalReason::*, *};
 use proptest::prelude::{ProptestConfig, proptest};
 
@@ -59,6 +60,14 @@ impl UsageModel {
             advance_usage(&mut account, self.accounts.get(&id), timestamp_micros);
             self.accounts.insert(id, account);
         }
+    }
+
+    /// Takes a block's committed updates in their order, before [`Self::start_block`].
+    fn apply_update(&mut self, record: RecordView, timestamp_micros: u64) {
+        let Body::UpdateAccount { account: id, patch } = record.body.to_body() else { return };
+        let account = self.accounts[&id];
+        let account = Account { limits: account.limits.apply_patch(&patch), ..account };
+        self.start_block(&BTreeMap::from([(id, account)]), timestamp_micros);
     }
 
     fn add_commit(&mut self, record: RecordView) {
@@ -124,9 +133,15 @@ fn compare_scenario(seed: u64) -> [usize; 2] {
     let (replicas, mut model) = (copy_blocks(&row, &blocks), UsageModel::default());
     for block in &blocks {
         let accounts = scan_accounts(&replicas, block.inputs[0].block);
-        model.start_block(&accounts, block.inputs[0].timestamp_micros);
         let records = block.report.finished.iter().flat_map(|it| it.decided.iter_records());
         let (commits, refusals): (Vec<_>, Vec<_>) = records.partition(|it| it.refusal.is_none());
+        let first_shard = compute_first_shard(row.shard_count, block.inputs[0].block);
+        let mut updates = commits.clone();
+        updates.sort_by_key(|it| {
+            (row.shard_count.get_payment_shard(it.id).0.wrapping_sub(first_shard.0), it.id)
+        });
+        updates.iter().for_each(|&it| model.apply_update(it, block.inputs[0].timestamp_micros));
+        model.start_block(&accounts, block.inputs[0].timestamp_micros);
         commits.iter().for_each(|&record| model.add_commit(record));
         refusals.iter().for_each(|&it| model.assert_refusal_is_justified(it, it.refusal.unwrap()));
         commits.iter().for_each(|&record| model.add_release(record));

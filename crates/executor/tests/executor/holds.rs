@@ -2,6 +2,7 @@
 
 use mergeledger_executor::ShardLedger;
 use mergeledger_protocol::client::OperationResult::{self, CommittedAmount, Deferred};
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{RefusalReason::*, *};
 
 use crate::operations::*;
@@ -210,21 +211,81 @@ fn denied_request_neither_answers_nor_delays_a_permitted_one_with_its_key() {
     }
 }
 
+/// Executes a block, and returns its results and its skipped indices.
+fn execute_with_skips(
+    row: &mut Row,
+    operations: &[Operation],
+) -> (Vec<Option<OperationResult>>, Vec<u32>) {
+    let report = row.execute_block(operations);
+    (report.results, report.finished.into_iter().flat_map(|it| it.skipped_indices).collect())
+}
+
 #[test]
 fn contested_key_is_a_conflict_only_once_it_has_a_record() {
     let mut row = create_row(build_hold(600, 60));
-    let operations = [601, 5, 6].map(|amount| build_capture(1, 1, Some(amount)));
-    let report = row.execute_block(&operations);
+    let mut operations = [601, 5, 6].map(|amount| build_capture(1, 1, Some(amount))).to_vec();
+    let (excess, conflict) = (build_refusal(ExceedsPayment, None), build_refusal(IdConflict, None));
+    let mut released_row = create_row(build_hold(600, 60)).use_rules_version(RulesVersion::WALLET);
     assert_eq!(
-        report.results,
-        [build_refusal(ExceedsPayment, None), Some(Deferred), Some(Deferred)]
+        execute_with_skips(&mut released_row, &operations),
+        (vec![excess, Some(Deferred), Some(Deferred)], vec![1, 2])
     );
     assert_eq!(
-        Vec::from_iter(report.finished.into_iter().flat_map(|it| it.skipped_indices)),
-        [1, 2]
+        row.execute_block(&operations).results,
+        [excess, Some(CommittedAmount(5)), conflict]
     );
-    let results = row.execute_block(&operations[1..]).results;
-    assert_eq!(results, [Some(CommittedAmount(5)), build_refusal(IdConflict, None)]);
+
+    // The first request for the key 2 fits by itself, but not after that for the key 3.
+    operations = [(3, 590), (2, 10), (2, 5)].map(|it| build_capture(it.0, 1, Some(it.1))).into();
+    assert_eq!(
+        execute_with_skips(&mut row, &operations),
+        (vec![Some(CommittedAmount(590)), excess, Some(Deferred)], vec![2])
+    );
+}
+
+/// rules-6
+#[test]
+fn one_block_refuses_all_requests_under_one_key_for_a_missing_payment() {
+    let operations = Vec::from_iter((1..10).map(|amount| build_capture(1, 1, Some(amount))));
+    let results = Row::with_balances(8, &[0, 0]).execute_block(&operations).results;
+    assert_eq!(results, [build_refusal(PaymentNotFound, None); 9]);
+}
+
+/// rules-8. The last request repeats the valid capture.
+#[test]
+fn capture_behind_many_refused_ones_is_skipped_instead_of_contended() {
+    let payees = [10, 11, 12, 13, 14, 1, 1];
+    let operations = payees.map(|payee| build_capture(payee.into(), payee, None));
+    for (version, skipped_indices) in
+        [(RulesVersion::WALLET, vec![]), (RulesVersion::LATEST, vec![5, 6])]
+    {
+        let mut row = create_row(build_hold(600, 60)).use_rules_version(version);
+        assert_eq!(execute_with_skips(&mut row, &operations).1, skipped_indices);
+        (0..4).for_each(|_| drop(row.execute_block(&[])));
+        row.execute_block(&operations[5..]);
+        let reasons = operations.each_ref().map(|it| row.history[&it.id].outcome.get_refusal());
+        let reasons = reasons.map(|refusal| refusal.map(|it| it.reason));
+        assert_eq!(reasons[..5], [Some(AccountNotFound); 5]);
+        assert_eq!(reasons[5], skipped_indices.is_empty().then_some(Contended));
+    }
+}
+
+/// tenants-1
+#[test]
+fn settlement_whose_id_has_another_key_is_skipped_instead_of_a_conflict() {
+    let first = build_capture(1, 1, Some(5));
+    let operations = [first.clone(), Operation { id: first.id, ..build_capture(2, 1, Some(5)) }];
+    for (version, expected) in [
+        (RulesVersion::WALLET, build_refusal(IdConflict, None)),
+        (RulesVersion::LATEST, Some(Deferred)),
+    ] {
+        let mut row = create_row(build_hold(600, 60)).use_rules_version(version);
+        let (results, skipped_indices) = execute_with_skips(&mut row, &operations);
+        assert_eq!(results, [Some(CommittedAmount(5)), expected]);
+        assert_eq!(skipped_indices.len(), usize::from(expected == Some(Deferred)));
+        assert_eq!(row.execute_block(&operations[1..]).results, [expected]);
+        assert_eq!(get_funds(&row, 1), (5, 0));
+    }
 }
 
 #[test]

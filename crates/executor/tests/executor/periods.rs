@@ -2,6 +2,7 @@
 
 use mergeledger_executor::{HashSeed, READABLE_BLOCK_COUNT, ShardLedger};
 use mergeledger_protocol::client::OperationResult;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{RefusalReason::*, *};
 
 use crate::generators::{HOUR_MICROS, MONTH_START_MICROS};
@@ -228,4 +229,21 @@ fn checkpoint_reads_an_ended_day_as_reset_and_a_rewind_restores_it() {
     assert_eq!(read_checkpoint(&row.ledgers[0].encode_checkpoint()), [2, 0, 2, 0]);
     let earlier = row.ledgers[0].encode_earlier_checkpoint(&effects).unwrap().unwrap();
     assert_eq!(read_checkpoint(&earlier), [9, 0, 9, 0]);
+}
+
+/// rules-9. Updates of one shard apply in the order of their IDs.
+#[test]
+fn cap_that_one_block_removes_and_adds_has_no_usage() {
+    for (version, expected) in [(RulesVersion::WALLET, 100), (RulesVersion::LATEST, 0)] {
+        let row = create_row(1, |patch| patch.periods.debit_cap_per_day = Some(Some(100)));
+        let mut row = row.use_rules_version(version);
+        row.commit_bodies([build_payment(0, 1, 100)]);
+        let mut ids = (1..).map(PaymentId);
+        let updates = [None, Some(100)].map(|cap| Operation {
+            id: ids.next().unwrap(),
+            body: build_update(0, |patch| patch.periods.debit_cap_per_day = Some(cap)),
+        });
+        assert_eq!(row.execute_block(&updates).results, [None; 2]);
+        assert_eq!(get_usage(&row), [expected, 0, 0, 0]);
+    }
 }

@@ -28,6 +28,7 @@ pub struct Reference {
     shard_count: ShardCount,
     first_netting_block: BlockNumber,
     pub names_debits_first: bool,
+    pub changes_usage_per_update: bool,
     clock: Clock,
     pub block: BlockNumber,
     /// The IDs that the newest block decided. With netting, a serial ledger agrees in this order.
@@ -91,6 +92,7 @@ impl Reference {
             shard_count,
             first_netting_block,
             names_debits_first: true,
+            changes_usage_per_update: true,
             clock,
             block,
             serial_order,
@@ -132,6 +134,14 @@ impl Reference {
             let refusal = self.apply_non_payment(&operation.body);
             let created = operation.body.get_created_account().filter(|_| refusal.is_none());
             previous_accounts.extend(created.map(|account| (account.id, account)));
+            if let (Body::UpdateAccount { account: id, .. }, None) = (&operation.body, refusal)
+                && self.changes_usage_per_update
+                && self.block >= self.first_netting_block
+            {
+                let account = self.accounts.get_mut(id).unwrap();
+                advance_usage(account, previous_accounts.get(id), self.clock.get_time(self.block));
+                previous_accounts.insert(*id, *account);
+            }
             self.record_outcome(operation, refusal);
         }
         for (id, account) in &mut self.accounts {

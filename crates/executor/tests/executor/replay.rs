@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use mergeledger_executor::*;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::*;
 use proptest::prelude::*;
 use rand::{Rng, prelude::*};
@@ -17,6 +18,7 @@ pub struct Backup {
     pub checkpoints: Vec<Vec<Vec<u8>>>,
     pub blocks: Vec<Vec<DecidedBlock>>,
     pub start_block: Option<BlockNumber>,
+    pub protocol_6_block: Option<BlockNumber>,
     /// Selects the order of the blocks.
     pub order_seed: u64,
 }
@@ -39,7 +41,7 @@ impl Backup {
         let last_time = blocks.last().unwrap().1.timestamp_micros;
         blocks.shuffle(&mut StdRng::seed_from_u64(self.order_seed));
         blocks.iter().try_for_each(|&(source, decided)| replay.apply_block(source, decided))?;
-        let mut replay = replay.apply_limit_updates(self.start_block)?;
+        let mut replay = replay.apply_limit_updates(self.start_block, self.protocol_6_block)?;
         if replay.needs_blocks() {
             blocks.iter().for_each(|(_, decided)| replay.apply_block(decided));
         }
@@ -78,6 +80,7 @@ proptest! {
             checkpoints: row.ledgers.iter().map(|ledger| vec![ledger.encode_checkpoint()]).collect(),
             blocks: vec![Vec::new(); row.ledgers.len()],
             start_block: Some(row.first_netting_block.saturating_sub(1)),
+            protocol_6_block: (scenario.rules_version >= RulesVersion::PROTOCOL_6).then_some(row.first_netting_block),
             order_seed: seed,
         };
         for operations in &scenario.blocks[..rng.random_range(1..=scenario.blocks.len())] {
@@ -130,6 +133,7 @@ fn outcomes_that_no_ledger_can_have_are_rejected() {
             checkpoints: vec![vec![checkpoint]],
             blocks: vec![vec![decided]],
             start_block: None,
+            protocol_6_block: None,
             order_seed: 0,
         };
         let result = backup.replay_shard(&[BlockNumber(0)], (ShardId(0), ShardCount(1)));
@@ -153,8 +157,9 @@ fn supply_of_a_resharded_ledger_survives_a_missing_checkpoint() {
     let shards = Vec::from_iter(count.iter_shards());
     let mut first = Replay::new(vec![BlockNumber(0)], (&shards, count), SEED);
     first.apply_block(ShardId(0), &select_block(ShardCount(1), ShardId(0))).unwrap();
-    let checkpoints =
-        Vec::from_iter(first.apply_limit_updates(None).unwrap().into_checkpoints(BASE_BLOCK, 0));
+    let checkpoints = Vec::from_iter(
+        first.apply_limit_updates(None, None).unwrap().into_checkpoints(BASE_BLOCK, 0),
+    );
 
     for &kept in &shards {
         let blocks =

@@ -115,6 +115,25 @@ impl BatchPart {
         self.bytes = self.encode_operations(operations, first_index, 0..self.ids.len() as u32);
     }
 
+    /// Takes the IDs of the rows of `operations` from `first_index` on, which are otherwise this part's.
+    /// Returns those that have changed, each with its client index.
+    pub(super) fn replace_ids(
+        &mut self,
+        operations: &OperationTable,
+        first_index: usize,
+    ) -> Vec<(u32, PaymentId)> {
+        let mut changed_ids = Vec::new();
+        for (index, row) in (0..self.ids.len()).zip(&operations.get_rows()[first_index..]) {
+            if std::mem::replace(&mut self.ids[index], row.id) != row.id {
+                changed_ids.push((self.get_client_index(index as u32), row.id));
+            }
+        }
+        if !changed_ids.is_empty() {
+            self.replace_operations(operations, first_index);
+        }
+        changed_ids
+    }
+
     fn encode_operations(
         &self,
         operations: &OperationTable,

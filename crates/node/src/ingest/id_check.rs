@@ -16,6 +16,7 @@ use mergeledger_types::{Actors, BlockNumber, OperationTable, PaymentId};
 
 use super::archive_queue::count_task_ids;
 use super::batch_part::{BatchPart, Exceptions, decode_parts};
+use super::id_collisions::ProbeResult;
 use super::legacy_read::{LegacyRead, LegacySource};
 use super::parent_search::{ParentSearch, ParentSource};
 use crate::outgoing::ReplyAddress;
@@ -65,6 +66,8 @@ pub(crate) struct IdCheckResult {
     pub(super) cold_parts: Vec<BatchPart>,
     /// Each with a result for every index. Those that are in another part are `Deferred`.
     pub(super) answers: Vec<(BatchPart, Exceptions)>,
+    /// The settlements whose ID was occupied, by client index. These precede their results.
+    pub(super) reassigned_ids: Vec<(ReplyAddress, Vec<(u32, PaymentId)>)>,
     pub(super) failed_parts: Vec<BatchPart>,
     /// The batches that failed validation.
     pub(super) rejections: Vec<(ReplyAddress, Rejection)>,
@@ -88,6 +91,7 @@ pub(crate) fn check_ids(
         new_parts: Vec::with_capacity(parts.len()),
         cold_parts: Vec::new(),
         answers: Vec::new(),
+        reassigned_ids: Vec::new(),
         failed_parts: Vec::new(),
         rejections: Vec::new(),
         legacy_reads: Vec::new(),
@@ -196,17 +200,9 @@ impl IdCheckResult {
             return parts.into_iter().for_each(|part| self.add_new_part(part));
         }
         let mut results = vec![None; operations.len()];
-        let filter =
-            RepeatFilter { actors: &search.source.actors, rules_version: RulesVersion::LATEST };
-        for (index, record) in &lookup.stored {
-            let body = operations.get_body(&operations.get_rows()[*index as usize]);
-            let actor = operations.get_actor(*index as usize);
-            results[*index as usize] = Some(filter.compute_result(body, actor, record));
-        }
-        for &index in &lookup.unresolved_positions {
-            results[index as usize] = Some(OperationResult::Deferred);
-        }
-        let parents = match search.attach_parent_states(&mut operations, &mut results) {
+        let parents = (self.answer_repeats(search, &mut operations, lookup, &mut results))
+            .and_then(|()| search.attach_parent_states(&mut operations, &mut results));
+        let parents = match parents {
             Ok(parents) => parents,
             Err(_) if parts.len() > 1 => return self.check_separately(search, parts),
             Err(error) => {
@@ -220,6 +216,10 @@ impl IdCheckResult {
         legacy_indices.iter().for_each(|&index| results[index] = Some(OperationResult::Deferred));
         for mut part in parts {
             let end = start + part.ids.len();
+            if !lookup.stored.is_empty() {
+                let ids = part.replace_ids(&operations, start);
+                self.reassigned_ids.extend((!ids.is_empty()).then_some((part.address, ids)));
+            }
             let changed_count = changed_indices.partition_point(|&index| index < end);
             let legacy_count = legacy_indices.partition_point(|&index| index < end);
             if results[start..end].iter().any(Option::is_some) {
@@ -235,6 +235,48 @@ impl IdCheckResult {
             }
             (start, changed_indices) = (end, &changed_indices[changed_count..]);
         }
+    }
+
+    /// Sets the result of each operation that is stored, or that needs a wider scope. Changes the ID of
+    /// a settlement that collides with a record.
+    fn answer_repeats(
+        &mut self,
+        search: &ParentSearch,
+        operations: &mut OperationTable,
+        lookup: &MemoryLookup,
+        results: &mut [Option<OperationResult>],
+    ) -> Result<(), StorageError> {
+        let collisions = search.resolve_collisions(operations, &lookup.stored)?;
+        self.error = self.error.take().or(collisions.loss);
+        let filter =
+            RepeatFilter { actors: &search.source.actors, rules_version: RulesVersion::LATEST };
+        for (index, hit) in lookup.stored.iter().map(|(index, hit)| (*index as usize, hit)) {
+            let record = match collisions.probes.get(&index) {
+                None => hit,
+                Some(ProbeResult::Stored(record)) => record,
+                // Release 0.5.0 may have answered `id_conflict`, and the caller then used another key.
+                Some(ProbeResult::Unused(_))
+                    if hit.outcome.get_block() < search.source.protocol_6_block =>
+                {
+                    hit
+                }
+                Some(ProbeResult::Unused(id)) => {
+                    operations.set_id(index, *id);
+                    continue;
+                }
+                Some(ProbeResult::Unresolved) => {
+                    results[index] = Some(OperationResult::Deferred);
+                    continue;
+                }
+            };
+            operations.set_id(index, record.operation.id);
+            let body = operations.get_body(&operations.get_rows()[index]);
+            results[index] = Some(filter.compute_result(body, operations.get_actor(index), record));
+        }
+        for &index in &lookup.unresolved_positions {
+            results[index as usize] = Some(OperationResult::Deferred);
+        }
+        Ok(())
     }
 
     fn add_new_part(&mut self, mut part: BatchPart) {
@@ -383,6 +425,7 @@ mod tests {
         let part = BatchPart::from_operations(1, &create_operations(0..20));
         let source = ParentSource {
             legacy_end_block: BlockNumber(0),
+            protocol_6_block: BlockNumber(0),
             find_open_holds: &|_| Vec::new(),
             actors: Default::default(),
         };

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use mergeledger_protocol::client::{ArchiveReadState, Rejection};
+use mergeledger_protocol::client::{ArchiveReadState, Rejection, Response};
 use mergeledger_types::BlockNumber;
 
 use super::archive_queue::{ArchiveQueue, send_archive_states};
@@ -144,6 +144,9 @@ impl Intake {
         self.queued.extend(result.new_parts);
         for (address, rejection) in result.rejections {
             context.outgoing.send_rejection(address, rejection);
+        }
+        for (address, ids) in result.reassigned_ids {
+            context.outgoing.send_response(address, Response::LegacyIds(ids));
         }
         for (mut part, results) in result.answers {
             part.send_results(result.block, 0..results.len() as u32, &results, context);

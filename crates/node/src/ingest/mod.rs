@@ -6,6 +6,7 @@ mod batch_part;
 mod credits;
 mod frame_pacing;
 mod id_check;
+mod id_collisions;
 mod intake;
 mod legacy_read;
 mod load_meter;

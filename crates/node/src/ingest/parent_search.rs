@@ -19,6 +19,8 @@ use super::id_check::LookupScope;
 pub(crate) struct ParentSource<'a> {
     /// See `ClusterConfig::find_legacy_end_block`.
     pub legacy_end_block: BlockNumber,
+    /// See `ClusterConfig::find_protocol_6_block`.
+    pub protocol_6_block: BlockNumber,
     pub actors: Actors,
     /// Returns any of the given IDs that are open holds at or after the last searched block, in their order.
     pub find_open_holds: &'a dyn Fn(&[PaymentId]) -> Vec<PaymentId>,

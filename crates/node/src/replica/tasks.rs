@@ -101,12 +101,14 @@ impl Replica {
         let (parts, shard) =
             (take_parts(&mut self.streams.intake, block)?, Arc::clone(&open.shard));
         let legacy_end_block = context.feed.config.find_legacy_end_block();
+        let protocol_6_block = context.feed.config.find_protocol_6_block();
         let actors = context.feed.config.audit_log.actors.clone();
         let nonblocking_bytes =
             (scope == LookupScope::Memory).then(|| parts.iter().map(|it| it.bytes.len()).sum());
         let task = self.create_task(Box::new(move || {
             let find_open_holds = &|ids: &[PaymentId]| shard.find_open_holds(ids, block, scope);
-            let source = ParentSource { legacy_end_block, find_open_holds, actors };
+            let source =
+                ParentSource { legacy_end_block, protocol_6_block, find_open_holds, actors };
             ReplicaEvent::IdsChecked(Box::new(check_ids(
                 &shard.store,
                 &source,

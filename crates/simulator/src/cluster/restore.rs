@@ -29,6 +29,7 @@ struct Backup {
     checkpoints: Vec<Checkpoint>,
     /// Indexed by source shard, through the restored block.
     histories: Vec<Vec<DecidedBlock>>,
+    protocol_6_block: Option<BlockNumber>,
 }
 
 impl Cluster {
@@ -84,7 +85,9 @@ impl Cluster {
             plan_hash: 0,
         };
         let legacy_end_block = Some(self.get_config().find_legacy_end_block());
-        let origin_details = Some(OriginDetails { legacy_end_block, ..OriginDetails::default() });
+        let protocol_6_block = Some(self.get_config().find_protocol_6_block());
+        let origin_details =
+            Some(OriginDetails { legacy_end_block, protocol_6_block, ..OriginDetails::default() });
         let (archive, plan, permits_founding) = Default::default();
         let assets = self.config.assets.clone();
         let audit_log = self.config.audit_log.clone();
@@ -106,7 +109,7 @@ impl Cluster {
         cluster.history.add_restored_blocks(histories.iter().flatten());
         cluster.history.rules_blocks.clone_from(&self.history.rules_blocks);
         cluster.history.cap_windows.clone_from(&self.history.cap_windows);
-        cluster.run_restore(request, Backup { checkpoints, histories });
+        cluster.run_restore(request, Backup { checkpoints, histories, protocol_6_block });
         cluster
     }
 
@@ -190,7 +193,7 @@ impl Backup {
         for (source, decided) in outcomes.clone() {
             replay.apply_block(source, decided)?;
         }
-        let mut replay = replay.apply_limit_updates(Some(BlockNumber(0)))?;
+        let mut replay = replay.apply_limit_updates(Some(BlockNumber(0)), self.protocol_6_block)?;
         if replay.needs_blocks() {
             outcomes.for_each(|(_, decided)| replay.apply_block(decided));
         }
