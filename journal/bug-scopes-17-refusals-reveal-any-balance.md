@@ -1,6 +1,6 @@
 # scopes-17: Refusals reveal the balance of an unreadable account
 
-Status: partly fixed
+Status: open for funded payments, for which no order of refusals is a fix
 
 **Found by** a model that tested 0.5.0.
 
@@ -19,6 +19,17 @@ So a probe needs the funds, and a second leg to a missing or frozen account make
 
 **What a funded payment still shows.** Its outcome says whether the amount fitted the payee's limits. A caller that knows a second payee at its limit learns that without paying, for amounts up to its own funds.
 
+**Why no order closes that.** The API promises that a refusal names an account that refuses the payment, with that account's reason. Take two unreadable payees A and B, and a funded payment with a leg to each.
+If only A refuses, the answer is A, and if only B refuses, it is B. If both refuse, any rule, also a random one or one that knows the scope, answers one of them at least sometimes: say A.
+Then a caller that knows an amount which B refuses tells "both refuse" from "only B refuses", and so learns whether its other amount fits A. A single-leg refusal gives it such an amount for free.
+
+| Remaining option, compared by reasoning | Problem |
+| --- | --- |
+| Omit `account` for an unreadable payee | The reason still differs if the two payees have different kinds of limit. |
+| Omit it, and give all such payments one new reason | It closes the leak. But a scoped checkout with a fee leg would no longer get the documented `ceiling_exceeded` or `period_cap_exceeded`, so programs for 0.5.0 would break. The refused payee's own feed would also have to lose the refusal. |
+
+`--credit-accounts` bounds the accounts that a credential can probe.
+
 **Cost.** None was measured: only a refused payment computes the rank. A payment that fails at both ends can get another reason than from 0.5.0.
 
-**Tests.** `test_refusal_does_not_depend_on_a_hidden_balance`, and `refusal_names_a_debit_first_and_a_limit_of_a_payee_last`.
+**Tests.** `test_refusal_does_not_depend_on_a_hidden_balance`, and `refusal_names_a_debit_first_and_a_limit_of_a_payee_last`. The expected failure is `test_refusal_by_two_payees_does_not_depend_on_a_hidden_balance`.

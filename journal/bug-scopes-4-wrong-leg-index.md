@@ -1,6 +1,6 @@
 # scopes-4: `payment settlements` prints wrong leg indices, so a refund pays the wrong payer
 
-Status: fixed, except in a certificate's exports
+Status: fixed
 
 **Found by** the tester `scopes`, a model. **Promise:** CR11.
 
@@ -11,7 +11,12 @@ Status: fixed, except in a certificate's exports
 **Fix.** The command prints each leg's own index. A filtered record has a mask of its removed legs, which is never stored. With it, lookups, searches and the HTTP feed give each remaining leg its index in `leg`,
 and omit `amount` if leg 0 is hidden. On the wire, the mask shares the varint of the actor, so unfiltered answers keep their bytes.
 
-**What remains.** Nodes filter a certificate's export as whole blocks, and the rows of its settlement lists in their serialized form. Neither carries the mask. Archives store the same form of a block, so that needs a separate one for scoped exports, which was not attempted.
-The libraries' `Leg` types have no index either. The `legs` of a settlement list have the right indices for every caller.
+**Exports and libraries.** Nodes filter a certificate's export as whole blocks, and the rows of its settlement lists in their serialized form. Neither carried the mask, and `export payments --account` dropped legs without an index too.
+A filtered block now has the masks of its records, and a listed record its own. A first guess was that archives store the wire form of a block, which would have needed a second form. They do not.
+JSON rows have `leg` whenever one is omitted. A CSV export that can omit legs has the last column `leg`; an unfiltered one keeps its columns.
+Python has `Payment.leg_indices`, Go `Payment.LegIndices`, and TypeScript `leg` in each leg. A field in Go's and Python's `Leg` was rejected, because callers also submit that type.
 
-**Tests.** `settlements_command_prints_the_ledger_index_of_each_visible_leg`, `lookups_and_the_feed_have_the_ledger_index_of_each_visible_leg`, and the expected failure `known_bug_export_has_the_ledger_index_of_each_visible_leg`.
+**Cost.** One byte per exported block and per listed record. Go scans each payment's JSON a second time, which was not measured.
+
+**Tests.** `settlements_command_prints_the_ledger_index_of_each_visible_leg`, `lookups_and_the_feed_have_the_ledger_index_of_each_visible_leg`, `export_has_the_ledger_index_of_each_printed_leg` (the former expected failure, with more cases),
+`listed_settlement_has_the_ledger_index_of_each_visible_leg`, and the conformance test `test_visible_leg_has_its_index_in_the_payment`.

@@ -27,12 +27,12 @@ LIMITS = {
 
 
 def normalize_value(value, name=""):
-    """Drops what a library may omit or fill in: empty fields, and a time's microseconds."""
+    """Drops what a library may omit or fill in: empty fields, leg indices, and microseconds."""
     if isinstance(value, list):
         return list(map(normalize_value, value))
     if isinstance(value, dict):
         fields = {name: normalize_value(field, name) for name, field in value.items()}
-        return {name: field for name, field in fields.items() if field}
+        return {name: field for name, field in fields.items() if field and name != "leg_indices"}
     if name in ("timestamp", "expires_at") and value:
         return datetime.fromisoformat(value).isoformat(timespec="milliseconds")
     return int(value) if value and "_count_" in name else value

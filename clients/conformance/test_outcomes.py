@@ -9,7 +9,7 @@ import tomllib
 import uuid
 
 import pytest
-from servers import Handler, create_transfer
+from servers import Handler, create_leg, create_operation, create_transfer, generate_account_id
 
 
 def create_reply_fault(status, body):
@@ -155,3 +155,15 @@ def test_ledger_wide_id_is_found_but_neither_cancelled_nor_reused(
     assert [cancel, reuse, other["status"]] == [{"error": "forbidden"}] * 2 + ["committed"]
     payment = driver.call_method("get_payment", id=id)
     assert (payment["id"], payment["uuid"], payment["status"]) == (id, transfer["id"], "committed")
+
+
+def test_visible_leg_has_its_index_in_the_payment(cluster, start_driver, accounts):
+    """scopes-4"""
+    (payer, payee), reader = accounts, generate_account_id()
+    cluster.commit_operations(create_operation("create_account", account=reader, asset=1))
+    legs = [create_leg(payer, payee, 1), create_leg(payer, reader, 2)]
+    cluster.commit_operations(transfer := create_operation("transfer", legs=legs))
+    options = ["--role", "read", "--read-accounts", reader, "--namespace", "global"]
+    driver = start_driver(token=cluster.run_command("token", "create", "--name", reader, *options))
+    payment = driver.call_method("get_payment", id=transfer["id"])
+    assert (payment.get("leg_indices") or [leg.get("leg") for leg in payment["legs"]]) == [1]

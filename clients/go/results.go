@@ -1,6 +1,7 @@
 package mergeledger
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -84,7 +85,8 @@ type Account struct {
 }
 
 // A Payment is a stored operation of any Type, with its outcome. Only a lookup by ID has the State
-// and Remainder of a hold.
+// and Remainder of a hold. LegIndices has the index by which a settlement selects each of Legs,
+// because read ranges can hide some.
 type Payment struct {
 	ID               string    `json:"id"`
 	UUID             string    `json:"uuid,omitzero"`
@@ -96,6 +98,7 @@ type Payment struct {
 	Account          *uint64   `json:"account,string,omitzero"`
 	Actor            string    `json:"actor,omitzero"`
 	Legs             []Leg     `json:"legs,omitzero"`
+	LegIndices       []uint16  `json:"leg_indices,omitzero"`
 	From             *uint64   `json:"from,string,omitzero"`
 	To               *uint64   `json:"to,string,omitzero"`
 	Amount           *int64    `json:"amount,string,omitzero"`
@@ -115,6 +118,33 @@ type Payment struct {
 	ReleasedAmount   *int64    `json:"released_amount,string,omitzero"`
 	Limits           *Limits   `json:"limits,omitzero"`
 	Lineage          string    `json:"lineage,omitzero"`
+}
+
+// UnmarshalJSON derives LegIndices from the legs, unless data has that field.
+func (p *Payment) UnmarshalJSON(data []byte) error {
+	type paymentFields Payment
+	var reply struct {
+		paymentFields
+		Legs []struct {
+			Leg
+			Index *uint16 `json:"leg"`
+		} `json:"legs"`
+	}
+	if err := json.Unmarshal(data, &reply); err != nil {
+		return err
+	}
+	*p = Payment(reply.paymentFields)
+	for position, leg := range reply.Legs {
+		index := uint16(position)
+		if leg.Index != nil {
+			index = *leg.Index
+		}
+		p.Legs = append(p.Legs, leg.Leg)
+		if len(p.LegIndices) == position {
+			p.LegIndices = append(p.LegIndices, index)
+		}
+	}
+	return nil
 }
 
 // A SettlementList has the remainder of each leg of a payment, and its settlements, oldest first.

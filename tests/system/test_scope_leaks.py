@@ -3,7 +3,7 @@
 import pytest
 
 from harness.checks import check_promise, require_condition
-from harness.operations import build_hold, build_transfer
+from harness.operations import build_hold, build_operation, build_transfer
 from harness.small_ledger import start_small_ledger
 
 pytestmark = pytest.mark.resources(seconds=5, core_count=1, memory_gib=0.5)
@@ -32,6 +32,24 @@ def test_refusal_does_not_depend_on_a_hidden_balance():
     transfers = [build_transfer(66, 7, amount=str(amount)) for amount in amounts]
     reasons = [cluster.submit_operations([row], token=token)[0]["reason"] for row in transfers]
     check_promise(reasons[0] == reasons[1], f"the amounts {amounts} got the reasons {reasons}")
+
+
+@pytest.mark.known_bug("scopes-17")
+def test_refusal_by_two_payees_does_not_depend_on_a_hidden_balance():
+    """Account 9 refuses every probe, so no probe can pay."""
+    cluster = start_small_ledger({7: 40, 9: 0, 66: 1000})
+    ceilings = {"7": "100", "9": "0"}
+    cluster.commit_operations(
+        [build_operation("update_account", account=id, ceiling=ceilings[id]) for id in ceilings]
+    )
+    options = ["--debit-accounts", 66, "--read-accounts", 66, "--namespace", "shop"]
+    token, results = cluster.create_token("shop", "pay", *options), []
+    for amount in (60, 61):
+        legs = [{"from": "66", "to": to, "amount": amount, "asset": 1} for to in ceilings]
+        results += cluster.submit_operations([build_operation("transfer", legs=legs)], token=token)
+    require_condition({it["status"] for it in results} == {"refused"}, f"got {results}")
+    refusals = [(result["reason"], result.get("account")) for result in results]
+    check_promise(refusals[0] == refusals[1], f"the amounts 60 and 61 got {refusals}")
 
 
 def test_repeated_settlement_key_reveals_no_hidden_amount():

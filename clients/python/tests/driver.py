@@ -37,7 +37,8 @@ def decode_fields(fields):
 
 def encode_value(value, name=""):
     if isinstance(value, Payment):
-        return value.fields | ({"legs": encode_value(value.legs)} if value.legs else {})
+        legs = {"legs": encode_value(value.legs), "leg_indices": list(value.leg_indices)}
+        return value.fields | (legs if value.legs else {})
     if isinstance(value, SettlementList):
         legs = [{"remainder": str(remainder)} for remainder in value.remainders]
         return {"legs": legs, "settlements": encode_value(value.settlements)}

@@ -175,7 +175,8 @@ export interface Payment extends Annotations, Partial<Leg> {
   reason?: string;
   account?: bigint;
   actor?: string;
-  legs?: Leg[];
+  /** If read ranges hide some legs, each other has in `leg` the index by which a settlement selects it. */
+  legs?: (Leg & { leg?: number })[];
   keep?: bigint;
   max_amount?: bigint;
   expires_in_seconds?: number;

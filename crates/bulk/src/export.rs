@@ -9,7 +9,7 @@ use std::{borrow::Cow, sync::Arc};
 use foldhash::HashSet;
 use futures_util::{Stream, TryStreamExt, stream};
 use mergeledger_client::{AccountScan, Client, ClientError, Consistency, PaymentFeed};
-use mergeledger_schema::response::{AccountResponse, PaymentResponse};
+use mergeledger_schema::response::{AccountResponse, LegResponse, PaymentResponse};
 use mergeledger_schema::{Decimal, escape_controls, escape_formula};
 use mergeledger_types::{
     Account, AccountId, ActorId, Actors, BlockNumber, DecidedBlock, Lineage, Partition,
@@ -60,9 +60,21 @@ pub fn encode_balance_header(format: Format) -> Vec<u8> {
     format.encode_header(BALANCE_COLUMNS)
 }
 
-pub fn encode_payment_header(format: Format, accounts: &[AccountId]) -> Vec<u8> {
+/// `can_read_all` is that of the client's scope.
+pub fn encode_payment_header(
+    format: Format,
+    accounts: &[AccountId],
+    can_read_all: bool,
+) -> Vec<u8> {
+    let leg_column = if can_omit_legs(accounts, can_read_all) { ",leg" } else { "" };
     let filter_columns = if accounts.is_empty() { "" } else { ",omitted_leg_count" };
-    format.encode_header(&format!("{PAYMENT_COLUMNS}{filter_columns},{ADDED_PAYMENT_COLUMNS}"))
+    format.encode_header(&format!(
+        "{PAYMENT_COLUMNS}{filter_columns},{ADDED_PAYMENT_COLUMNS}{leg_column}"
+    ))
+}
+
+fn can_omit_legs(accounts: &[AccountId], can_read_all: bool) -> bool {
+    !accounts.is_empty() || !can_read_all
 }
 
 /// Yields every account as of the current block, in no particular order.
@@ -101,6 +113,7 @@ pub fn export_payments(
     restore: Option<(Lineage, BlockNumber)>,
     is_following: bool,
 ) -> impl Stream<Item = Result<Chunk, BulkError>> {
+    let has_leg_column = can_omit_legs(&accounts, client.get_scope().can_read_all());
     let account_set = Arc::new(HashSet::from_iter(accounts.iter().copied()));
     let feed = client.export_payments(first_block, last_block).with_partition(partition);
     let feed = feed.with_accounts(accounts);
@@ -123,7 +136,13 @@ pub fn export_payments(
         Some((result, feed))
     });
     encode_in_parallel(batches, move |(blocks, last_block, actors)| {
-        encode_blocks((&blocks, &actors), last_block, &account_set, restore, format)
+        encode_blocks(
+            (&blocks, &actors),
+            last_block,
+            &account_set,
+            restore,
+            (format, has_leg_column),
+        )
     })
 }
 
@@ -182,15 +201,24 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
     Some((Format::Csv, block.parse().ok()?))
 }
 
-/// Ignores what earlier releases did not print in `right`: the field `lineage`, and empty added columns.
+/// Ignores what earlier releases did not print in `right`: the field `lineage`, the indices of legs, and
+/// empty added columns. They also printed the `amount` of the first visible leg. It compares headers too.
 pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
     let parse_fields = |line| {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line).ok()?;
-        fields.remove("lineage");
+        fields.retain(|name, _| name != "lineage" && name != "amount");
+        let legs =
+            fields.get_mut("legs").and_then(|legs| legs.as_array_mut()).into_iter().flatten();
+        legs.filter_map(|leg| leg.as_object_mut()).for_each(|leg| _ = leg.remove("leg"));
         Some(fields)
     };
+    let is_same_csv_row = |row: &[u8]| {
+        [Some(row), row.strip_suffix(b",,,,,,")].contains(&Some(right.trim_ascii_end()))
+    };
+    let last_comma_index = left.iter().rposition(|&byte| byte == b',');
     left == right
-        || left.strip_suffix(b",,,,,,\n").is_some_and(|row| right.strip_suffix(b"\n") == Some(row))
+        || is_same_csv_row(left.trim_ascii_end())
+        || last_comma_index.is_some_and(|index| is_same_csv_row(&left[..index]))
         || parse_fields(left).is_some_and(|fields| parse_fields(right) == Some(fields))
 }
 
@@ -211,7 +239,7 @@ fn encode_blocks(
     last_block: BlockNumber,
     accounts: &HashSet<AccountId>,
     restore: Option<(Lineage, BlockNumber)>,
-    format: Format,
+    (format, has_leg_column): (Format, bool),
 ) -> Chunk {
     let mut encoder = RowEncoder::new(format);
     let mut record_count = 0;
@@ -232,7 +260,7 @@ fn encode_blocks(
             match format {
                 Format::Csv => {
                     let count = omitted_leg_count.or((!accounts.is_empty()).then_some(0));
-                    encode_csv_rows(&mut encoder, &payment, &timestamp, count)
+                    encode_csv_rows(&mut encoder, &payment, &timestamp, count, has_leg_column)
                 }
                 Format::JsonLines => {
                     payment.timestamp = Some(timestamp.clone());
@@ -245,15 +273,21 @@ fn encode_blocks(
     Chunk { bytes: encoder.into_bytes(), record_count, last_block: Some(last_block) }
 }
 
-/// Removes the legs that name none of `accounts`, and returns their count unless it is 0.
+/// Removes the legs that name none of `accounts`, and returns their count unless it is 0. The other
+/// legs then have their indices.
 fn remove_other_legs(
     payment: &mut PaymentResponse,
     accounts: &HashSet<AccountId>,
 ) -> Option<usize> {
     let is_selected = |Decimal(id)| accounts.is_empty() || accounts.contains(&AccountId(id));
-    let leg_count = payment.legs.len();
-    payment.legs.retain(|leg| is_selected(leg.from) || is_selected(leg.to));
-    Some(leg_count - payment.legs.len()).filter(|&count| count > 0)
+    let is_kept = |leg: &LegResponse| is_selected(leg.from) || is_selected(leg.to);
+    let omitted_count = payment.legs.iter().filter(|leg| !is_kept(leg)).count();
+    if omitted_count == 0 {
+        return None;
+    }
+    (0..).zip(&mut payment.legs).for_each(|(index, leg)| _ = leg.leg.get_or_insert(index));
+    payment.legs.retain(|leg| is_kept(leg));
+    Some(omitted_count)
 }
 
 #[derive(Serialize)]
@@ -291,6 +325,9 @@ struct PaymentRow<'a> {
     /// Has no line break, because a resumed export takes each line for a row.
     memo: Option<Cow<'a, str>>,
     actor: Option<Cow<'a, str>>,
+    /// In all rows of an export that can omit legs. It is empty for an operation without legs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg: Option<Option<u16>>,
 }
 
 /// Encodes one row per leg.
@@ -299,6 +336,7 @@ fn encode_csv_rows(
     payment: &PaymentResponse,
     timestamp: &str,
     omitted_leg_count: Option<usize>,
+    has_leg_column: bool,
 ) {
     let mut row = PaymentRow {
         id: &payment.id,
@@ -321,11 +359,13 @@ fn encode_csv_rows(
         expires_at: payment.expires_at.as_deref(),
         memo: payment.memo.as_deref().map(escape_controls).map(escape_formula),
         actor: payment.actor.as_deref().map(escape_controls).map(escape_formula),
+        leg: has_leg_column.then_some(None),
     };
     if payment.legs.is_empty() {
         encoder.encode_row(&row);
     }
-    for leg in &payment.legs {
+    for (index, leg) in (0..).zip(&payment.legs) {
+        row.leg = has_leg_column.then_some(leg.leg.or(Some(index)));
         (row.from, row.to, row.amount, row.asset) =
             (Some(leg.from), Some(leg.to), Some(leg.amount), Some(leg.asset));
         encoder.encode_row(&row);

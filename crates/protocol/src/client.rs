@@ -307,6 +307,7 @@ pub struct ExportedBlock {
     pub batches: Bytes,
     pub refusals: Vec<(u32, Refusal)>,
     pub actual_legs: Vec<(u32, Legs)>,
+    pub hidden_leg_masks: Vec<(u32, u16)>,
 }
 
 impl ExportedBlock {
@@ -319,19 +320,31 @@ impl ExportedBlock {
             batches: batches.into(),
             refusals: decided.refusals.clone(),
             actual_legs: decided.actual_legs.clone(),
+            hidden_leg_masks: decided.hidden_leg_masks.clone(),
         }
     }
 
     pub fn decode(&self) -> Result<DecidedBlock, DecodeError> {
-        let Self { block, timestamp_micros, batches, refusals, actual_legs } = self.clone();
+        let Self { block, timestamp_micros, batches, refusals, actual_legs, hidden_leg_masks } =
+            self.clone();
         let mut operations = OperationTable::default();
         decode_batches(&batches, &mut operations)?;
-        Ok(DecidedBlock { block, timestamp_micros, operations, refusals, actual_legs })
+        Ok(DecidedBlock {
+            block,
+            timestamp_micros,
+            operations,
+            refusals,
+            actual_legs,
+            hidden_leg_masks,
+        })
     }
 
     /// Returns the size of its heap allocations, which is about that of its encoding or more.
     pub fn get_memory_bytes(&self) -> usize {
-        self.batches.len() + size_of_val(&self.refusals[..]) + size_of_val(&self.actual_legs[..])
+        self.batches.len()
+            + size_of_val(&self.refusals[..])
+            + size_of_val(&self.actual_legs[..])
+            + size_of_val(&self.hidden_leg_masks[..])
     }
 
     pub fn compute_hash(&self) -> u128 {

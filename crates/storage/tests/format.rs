@@ -42,7 +42,7 @@ fn create_block(block: u64) -> DecidedBlock {
         timestamp_micros: millis * 1000,
         operations: (0..200).map(create_operation).collect(),
         refusals: vec![(7, Refusal { reason: RefusalReason::Cancelled, account: None })],
-        actual_legs: Vec::new(),
+        ..DecidedBlock::default()
     }
 }
 

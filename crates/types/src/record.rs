@@ -21,7 +21,7 @@ pub struct StoredOperation {
     #[serde(default)]
     pub actor: ActorId,
     /// Bit `i` is set if a scope has removed the leg with index `i`. It is never stored.
-    #[serde(skip)]
+    #[serde(default)]
     pub hidden_leg_mask: u16,
 }
 
@@ -137,6 +137,9 @@ pub struct DecidedBlock {
     pub refusals: Vec<(u32, Refusal)>,
     /// Sorted by index into `operations`. Every other commit moved what its request states.
     pub actual_legs: Vec<(u32, Legs)>,
+    /// Each [`StoredOperation::hidden_leg_mask`] other than 0, sorted by index into `operations`. Only
+    /// [`crate::Scope::filter_block`] adds one, so a stored block has none.
+    pub hidden_leg_masks: Vec<(u32, u16)>,
 }
 
 impl DecidedBlock {
@@ -171,7 +174,19 @@ impl DecidedBlock {
             actual_legs: self.find_actual_legs(index),
             actor: self.operations.get_actor(index),
         };
-        record.to_stored_operation(self.block)
+        let hidden_leg_mask = self.get_hidden_leg_mask(index);
+        StoredOperation { hidden_leg_mask, ..record.to_stored_operation(self.block) }
+    }
+
+    fn get_hidden_leg_mask(&self, index: usize) -> u16 {
+        find_entry(&self.hidden_leg_masks, index).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn push_filtered_record(&mut self, record: RecordView, hidden_leg_mask: u16) {
+        if hidden_leg_mask != 0 {
+            self.hidden_leg_masks.push((self.operations.len() as u32, hidden_leg_mask));
+        }
+        self.push_record(record);
     }
 
     #[inline]
@@ -200,8 +215,14 @@ impl DecidedBlock {
     }
 
     /// Appends the records of `source` for which `predicate` holds.
-    pub fn extend_selected(&mut self, source: &Self, predicate: impl FnMut(&RecordView) -> bool) {
-        source.iter_records().filter(predicate).for_each(|record| self.push_record(record));
+    pub fn extend_selected(
+        &mut self,
+        source: &Self,
+        mut predicate: impl FnMut(&RecordView) -> bool,
+    ) {
+        for (index, record) in source.iter_records().enumerate().filter(|it| predicate(&it.1)) {
+            self.push_filtered_record(record, source.get_hidden_leg_mask(index));
+        }
     }
 
     /// Returns this block with the actors that only `other` has, or `None` if the two differ in anything

@@ -161,7 +161,7 @@ impl Scope {
         let mut filtered = DecidedBlock::new(block, timestamp_micros, OperationTable::default());
         let records = decided.iter_records().filter(|&record| self.can_read_record(record));
         for stored in records.filter_map(|it| self.filter_record(it.to_stored_operation(block))) {
-            filtered.push_record(stored.to_view());
+            filtered.push_filtered_record(stored.to_view(), stored.hidden_leg_mask);
         }
         filtered
     }

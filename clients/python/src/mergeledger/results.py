@@ -159,6 +159,12 @@ class Payment:
         return cls(fields["type"], Result.decode_json(fields), _decode_legs(fields), fields)
 
     @property
+    def leg_indices(self) -> tuple[int, ...]:
+        """The index by which a settlement selects each of `legs`. Read ranges can hide some."""
+        legs = self.fields.get("legs", ())
+        return tuple(leg.get("leg", index) for index, leg in enumerate(legs))
+
+    @property
     def memo(self) -> str:
         """The caller's text, or an empty string."""
         return str(self.fields.get("memo", ""))

@@ -107,7 +107,8 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             write_balances(chunks).await.context("the export is incomplete")?;
         }
         Subject::Payments(mut arguments) => {
-            let header = encode_payment_header(format, &arguments.accounts);
+            // The scope is unknown before the connection, so this is the longer header.
+            let header = encode_payment_header(format, &arguments.accounts, false);
             let cursor = arguments.cursor.take().map(|path| ExportCursor::acquire(path, header));
             let cursor = cursor.transpose()?;
             match print_payments(options, format, arguments, cursor.as_ref()).await {
@@ -205,7 +206,7 @@ async fn print_payments(
         "--to-block is after the current block {current_block}; pass --follow to wait for it"
     );
     let last_block = to_block.or((!follow).then_some(current_block));
-    let header = encode_payment_header(format, &accounts);
+    let header = encode_payment_header(format, &accounts, client.get_scope().can_read_all());
     let first_block = start_output(&header, cursor, from_block, current_block)?;
     let filter = PaymentFilter { first_block, last_block, accounts, partition };
     let restore = origin.map(|origin| (lineage, origin.base_block));

@@ -200,7 +200,10 @@ fn account_filter_omits_the_legs_of_other_accounts() {
     let transfers: Vec<_> = rows.iter().filter(|row| row.starts_with("transfer")).collect();
     assert_eq!(transfers, ["transfer,1,2,5"]);
     let payment = cluster.run_json_lines("export payments --account 2", 0).pop().unwrap();
-    assert_eq!(payment["legs"], json!([{"from": "1", "to": "2", "amount": "5", "asset": 1}]));
+    assert_eq!(
+        payment["legs"],
+        json!([{"leg": 0, "from": "1", "to": "2", "amount": "5", "asset": 1}])
+    );
     assert_eq!(payment["omitted_leg_count"], 1);
 }
 

@@ -74,13 +74,38 @@ fn lookups_and_the_feed_have_the_ledger_index_of_each_visible_leg() {
     }
 }
 
+/// scopes-4.
 #[test]
-#[should_panic(expected = "the export omits the index")]
-fn known_bug_export_has_the_ledger_index_of_each_visible_leg() {
+fn export_has_the_ledger_index_of_each_printed_leg() {
     let (cluster, ..) = start_with_split_payment();
-    let row = cluster.run_json_lines("--profile shop.toml export payments", 0).pop().unwrap();
-    assert_eq!(row["legs"][0]["from"], "2");
-    assert_eq!(row["legs"][0]["leg"], 1, "the export omits the index");
+    for (command, expected) in [
+        ("--profile shop.toml export payments", &["1", "2"][..]),
+        ("--profile shop.toml export payments --account 3", &["2"]),
+        ("export payments --account 10", &["1", "2"]),
+    ] {
+        let row = cluster.run_json_lines(command, 0).pop().unwrap();
+        let indices = row["legs"].as_array().unwrap().iter().map(|leg| leg["leg"].to_string());
+        assert_eq!(Vec::from_iter(indices), expected, "{command}");
+        let text = cluster.run_text(command, 0);
+        let lines = text.lines().filter(|it| it.starts_with("id,") || it.contains(",transfer,"));
+        let column = Vec::from_iter(lines.map(|line| line.rsplit(',').next().unwrap()));
+        assert_eq!(column, [&["leg"], expected].concat(), "{command}");
+    }
+}
+
+/// scopes-4.
+#[test]
+fn listed_settlement_has_the_ledger_index_of_each_visible_leg() {
+    let (cluster, ..) = start_with_split_payment();
+    let hold = derive_ledger_id("other", 8);
+    cluster.run_json(&format!(
+        "hold --id {hold} --from 1 --to 10 --amount 900 --expires-in-seconds 900"
+    ));
+    cluster
+        .run_json(&format!("payment capture {hold} --key c --extra-leg 2:3:5 --extra-leg 10:20:7"));
+    let list = cluster.run_json(&format!("--profile shop.toml payment settlements {hold}"));
+    let legs = &list["settlements"][0]["legs"];
+    assert_eq!([&legs[0]["leg"], &legs[1]["leg"]], [0, 2], "{list}");
 }
 
 /// scopes-4.

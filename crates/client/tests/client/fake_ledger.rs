@@ -176,6 +176,7 @@ impl FakeLedger {
             batches: batches.into(),
             refusals,
             actual_legs: Vec::new(),
+            hidden_leg_masks: Vec::new(),
         })
     }
 }

@@ -16,7 +16,7 @@ use crate::{Decimal, OperationType, format_timestamp};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct LegResponse {
-    /// Its index in a settlement. Only present if the caller may not read some other leg.
+    /// Its index in a settlement. Only present if the answer omits some other leg.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leg: Option<u16>,
     #[schema(value_type = String)]

@@ -25,7 +25,8 @@ pub(in crate::history) fn export_block(block: &EncodedBlock) -> Result<ExportedB
         first_index += page.get_row_count() as u32;
     }
     let (block, batches) = (block.header.block, builder.into_batches().into());
-    Ok(ExportedBlock { block, timestamp_micros, batches, refusals, actual_legs })
+    let hidden_leg_masks = Vec::new();
+    Ok(ExportedBlock { block, timestamp_micros, batches, refusals, actual_legs, hidden_leg_masks })
 }
 
 impl Page<'_> {
