@@ -12,7 +12,8 @@ Status: fixed
 
 **Not enough.** With only Python changed, as the report suggested, the test failed for all four libraries at the `derive_id` value.
 
-**Left.** Rust's `read_settlements` and `read_states` still fall back to the ledger-wide ID, as their documentation says, because the check of an import finds parents through that fallback.
+**Rust.** `read_settlements` and `read_states` kept the fallback at first, on the guess that an import's check needed it. It did not: the import submits without one.
+The [seeded test of namespaces](isolation-tests.md) failed on it at step 91. They now map IDs like a submission. `read_settlement_page` and `read_ledger_states` take ledger-wide IDs.
 
 **Tests.** `test_lookup_of_an_unused_id_does_not_find_another_namespace` in the conformance suite, and `scopes::lookups_and_cancels_do_not_confuse_own_and_ledger_wide_ids` in the `cluster` test.
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use mergeledger_bulk::export::parse_payment_row;
+use mergeledger_bulk::export::{is_same_payment_row, parse_payment_row};
 use mergeledger_transport::durable_file::replace_file;
 use mergeledger_types::{BlockNumber, Lineage, Partition};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ pub struct FeedScope {
 
 pub struct ExportCursor {
     path: PathBuf,
-    /// What the first run prints before it creates the cursor.
+    /// What the first run prints before it creates the cursor, possibly with one more column.
     header: Vec<u8>,
     output: ExportOutput,
     /// Where the output may have the next rows already, because a run ended before its cursor advanced.
@@ -153,7 +153,7 @@ impl ExportCursor {
         }
         let is_unconfirmed = |line: &[u8]| match parse_payment_row(line) {
             Some((_, block)) => Some(position.is_some_and(|position| position.block < block)),
-            None => (line == self.header).then_some(position.is_none()),
+            None => is_same_payment_row(&self.header, line).then_some(position.is_none()),
         };
         let range = block_in_place(|| {
             let start =

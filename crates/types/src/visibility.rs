@@ -63,6 +63,9 @@ impl Scope {
                 stored.hidden_leg_mask |= hidden_leg_mask;
                 settlement.legacy = None;
                 if let Some(state) = &mut settlement.parent_state {
+                    // The record has the parent's values only where it inherits them.
+                    state.code = settlement.code.unwrap_or(state.code);
+                    state.reference = settlement.reference.unwrap_or(state.reference);
                     for leg in &mut state.legs {
                         if !(can_read_payee || self.can_read_any([leg.source, leg.payer])) {
                             *leg = ParentLeg::HIDDEN;

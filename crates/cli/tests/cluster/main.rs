@@ -36,6 +36,7 @@ mod lookups;
 mod malformed_files;
 mod membership;
 mod memos;
+mod namespace_isolation;
 mod operations;
 mod parent_search;
 mod period_close;

@@ -204,8 +204,17 @@ fn has_secret(text: &str) -> bool {
     [SECRET, "995679", "9956.79", "\"4321\"", "create_token"].iter().any(|it| text.contains(it))
 }
 
+/// Returns the method and the path of each OpenAPI operation that needs a token.
+pub fn list_routes(http: &HttpClient) -> BTreeSet<String> {
+    let document = http.get_path("/openapi.json").expect_status(200);
+    let operations = document["paths"].as_object().unwrap().iter().flat_map(|(path, item)| {
+        item.as_object().unwrap().keys().map(move |it| format!("{} {path}", it.to_uppercase()))
+    });
+    BTreeSet::from_iter(operations.filter(|it| it.contains("/v1/")))
+}
+
 /// Returns the OpenAPI operation that serves `route`.
-fn find_operation(operations: &BTreeSet<String>, route: &str) -> String {
+pub fn find_operation(operations: &BTreeSet<String>, route: &str) -> String {
     let segments = Vec::from_iter(route.split('?').next().unwrap().split('/'));
     let is_match = |operation: &&String| {
         operation.split('/').count() == segments.len()
@@ -220,11 +229,7 @@ fn find_operation(operations: &BTreeSet<String>, route: &str) -> String {
 #[test]
 fn every_route_needs_exactly_its_actions_and_ranges() {
     let (cluster, admin) = start_cluster("--indexer");
-    let document = admin.get_path("/openapi.json").expect_status(200);
-    let operations = document["paths"].as_object().unwrap().iter().flat_map(|(path, item)| {
-        item.as_object().unwrap().keys().map(move |it| format!("{} {path}", it.to_uppercase()))
-    });
-    let operations = BTreeSet::from_iter(operations.filter(|it| it.contains("/v1/")));
+    let operations = list_routes(&admin);
     let covered = list_http_cases(0).into_iter().map(|it| find_operation(&operations, it.route));
     assert_eq!(BTreeSet::from_iter(covered), operations, "each route needs a case");
 

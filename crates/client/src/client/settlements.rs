@@ -16,8 +16,7 @@ const MAX_QUERY_SETTLEMENT_COUNT: u32 = 1024;
 
 impl Client {
     /// Like [`Self::find_payments`], but also returns each payment's settlements, its remainders
-    /// and, for a hold, its expiry and its status. An ID that the client's namespace lacks is taken
-    /// for a ledger-wide one, like the parent of a settlement.
+    /// and, for a hold, its expiry and its status.
     pub async fn read_settlements(
         &self,
         ids: &[PaymentId],
@@ -78,17 +77,7 @@ impl Client {
     ) -> Result<Vec<Option<T>>, ClientError> {
         let own_ids =
             Vec::from_iter(ids.iter().map(|&id| self.scope.namespace.derive_ledger_id(id)));
-        let mut values =
-            self.query_ledger_settlements(&own_ids, range, consistency, convert).await?;
-        let indices = Vec::from_iter(
-            (0..ids.len()).filter(|&index| values[index].is_none() && own_ids[index] != ids[index]),
-        );
-        if !indices.is_empty() {
-            let ids = Vec::from_iter(indices.iter().map(|&index| ids[index]));
-            let foreign_values =
-                self.query_ledger_settlements(&ids, range, consistency, convert).await?;
-            indices.into_iter().zip(foreign_values).for_each(|(index, it)| values[index] = it);
-        }
+        let values = self.query_ledger_settlements(&own_ids, range, consistency, convert).await?;
         Ok(values.into_iter().map(Option::flatten).collect())
     }
 
