@@ -273,3 +273,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The unit tests of batches, pages, credits, JSON and retained blocks, the HTTP/2 harness and fuzz target, fake ledgers, and the wire samples | New signatures, fields and variants. `agrees_with_serde_json` moved. | As strict. No existing sample changed. The HTTP/2 tests keep the window of 1 MiB, while the server has 16 MiB. |
 | The system tests of libraries-2, libraries-3 and rules-11 | No longer expected failures. libraries-3 has four times both timeouts, and rules-11 also a payout account with a ceiling. | As strict: the former TypeScript library still fails. With the former timeouts, the fixed one needed 4 to 5 of its 6 s of CPU time. |
 | `test_partial_refund_of_a_generated_java_client_commits` | Replaced by a check of the OpenAPI document. | The fix changes what the client sends, so the old body still gets 400. The new test covers every schema. |
+| `known_bug_export_has_the_ledger_index_of_each_visible_leg`; `account_filter_omits_the_legs_of_other_accounts` | The first is an ordinary test, also of CSV and `--account`. The second expects the leg's index. | Stricter. |
