@@ -1,6 +1,6 @@
 # known-10: An import stores another refusal reason, pays another spelling of an ID again, and accepts a truncated file
 
-Status: fixed, except for mixed case, and for more than 32 digits in a large file
+Status: fixed, except for mixed case, and for more than 32 digits in a large file, if the earlier results lack the ID
 
 **Found by** the project itself, which listed it in docs/cli.md. **Promise:** I3, I6.
 
@@ -27,7 +27,10 @@ The lookups above remain, and get no further guesses. **Failed attempt:** every 
 `padded_id_outside_the_sample_is_found` fails on 0.5.0. The check of 500,000 new numeric IDs needs 15 million lookups instead of 2 million, and took 31 s instead of 11 s (one run each, debug builds, on an overloaded machine).
 Its reads of the archive grow by the same factor.
 
-**Still open.** The ledger stores only the SHA-1 hash of an ID's text, so another spelling can be found only by trying it, and no index added now could cover the stored ones.
+**Any spelling in the earlier results: fixed in 0.6.0.** A spreadsheet usually saves the file under its name, so the results file has the paid spellings. The check indexes those that no other lookup covers by their folded form, in a `SpillMap`,
+and looks up the ones that match a new ID. That includes letters outside ASCII. It costs one more pass over the results file. `any_spelling_in_the_earlier_results_is_found` fails without it.
+
+**Still open**, without those results. The ledger stores only the SHA-1 hash of an ID's text, so another spelling can be found only by trying it, and no index added now could cover the stored ones.
 
 - Text with n letters has 2^n cases, so a complete search is impossible: `known_bug_id_that_was_paid_in_mixed_case_is_found`.
 - All widths would be the failed attempt above, with 250 lookups per row on the production nodes: `known_bug_id_with_over_32_digits_outside_the_sample_is_found`.

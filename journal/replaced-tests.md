@@ -274,3 +274,5 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The system tests of libraries-2, libraries-3 and rules-11 | No longer expected failures. libraries-3 has four times both timeouts, and rules-11 also a payout account with a ceiling. | As strict: the former TypeScript library still fails. With the former timeouts, the fixed one needed 4 to 5 of its 6 s of CPU time. |
 | `test_partial_refund_of_a_generated_java_client_commits` | Replaced by a check of the OpenAPI document. | The fix changes what the client sends, so the old body still gets 400. The new test covers every schema. |
 | `known_bug_export_has_the_ledger_index_of_each_visible_leg`; `account_filter_omits_the_legs_of_other_accounts` | The first is an ordinary test, also of CSV and `--account`. The second expects the leg's index. | Stricter. |
+| `test_import_plan.py`; `any_order_within_stages_gives_the_outcomes_of_file_order` | No longer expected failures. Those of readers-4 require exit code 0, and that of readers-15 also a conflict. The property test adds 1,500 cases with unreadable accounts. | Stricter. |
+| `known_bug_row_with_an_edited_parent_is_found_without_its_results_file` | Renames the file, because `--results /dev/null` no longer hides the edit. | As strict. The former trigger is an ordinary test. |

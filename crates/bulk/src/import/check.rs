@@ -9,12 +9,15 @@ use mergeledger_types::{
     Account, BlockNumber, PaymentId, PaymentSettlements, RefusalReason, SettlementRange,
     StoredOperation,
 };
+use tokio::task::spawn_blocking;
 
 use super::edited_rows::{check_plain_ids, check_previous_results, check_settlement_logs};
 use super::moved_amounts::list_moved_amounts;
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
-use super::respelling::{MAX_RESPELLING_COUNT, Respelling, check_spellings, find_respellings};
+use super::respelling::{
+    EarlierSpellings, MAX_RESPELLING_COUNT, Respelling, check_spellings, find_respellings,
+};
 use super::{Entry, ImportReport, InputFile, PaymentRecord, Record};
 use crate::{BulkError, join_task};
 
@@ -62,12 +65,17 @@ async fn plan_file<R: Record>(
     mut planner: Planner,
     on_progress: impl Fn(u64),
 ) -> Result<(ImportReport, Plan, Vec<R::Key>), BulkError> {
+    let options = input.options.clone();
+    let spellings = spawn_blocking(move || EarlierSpellings::read_results::<R>(&options));
+    let spellings = Arc::new(join_task(spellings).await?);
     let (windows, reader) = input.spawn_window_reader();
     // Windows that depend on each other are read in turn, so that their blocks do not decrease.
     let mut states = windows
         .map(|entries| join_task(tokio::spawn(read_accounts(client.clone(), entries))))
         .buffered(R::CONCURRENT_WINDOW_COUNT.min(PREFETCHED_WINDOW_COUNT))
-        .map_ok(|state| join_task(tokio::spawn(read_operations(client.clone(), state))))
+        .map_ok(|state| {
+            join_task(tokio::spawn(read_operations(client.clone(), state, spellings.clone())))
+        })
         .try_buffered(PREFETCHED_WINDOW_COUNT);
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
     let (mut file_respellings, mut new_keys, mut first_block) = (Vec::new(), Vec::new(), None);
@@ -174,6 +182,7 @@ async fn read_parents(
 async fn read_operations<R: Record>(
     client: Client,
     mut state: WindowState<R>,
+    spellings: Arc<EarlierSpellings>,
 ) -> Result<WindowState<R>, BulkError> {
     let ids: Vec<_> = iter_records(&state.entries).map(R::get_operation_id).collect();
     state.operations = client.find_payments(&ids, Consistency::AtLeast(state.block)).await?;
@@ -190,7 +199,7 @@ async fn read_operations<R: Record>(
         }
     }
     check_plain_ids(&client, &new_entries).await?;
-    state.respellings = find_respellings(&client, &state.entries, &new_entries).await?;
+    state.respellings = find_respellings(&client, &state.entries, &new_entries, &spellings).await?;
     // Another run may still be committing rows, which the balances do not include.
     for operation in &mut state.operations {
         operation.take_if(|stored| stored.outcome.get_block() > state.block);

@@ -5,18 +5,16 @@
 //! key either, so only the settlement log or the results file of an earlier run leads to the settlement.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::path::{Path, PathBuf};
 
 use foldhash::HashMap;
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{OperationId, quote_text, unescape_formula};
 use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
+use super::results::{list_results_paths, open_results};
 use super::settlement_log::{LogRow, read_log};
-use super::{Entry, ImportOptions, Record, derive_results_path};
+use super::{Entry, ImportOptions, Record};
 use crate::BulkError;
-use crate::rows::{Columns, RowReader};
 
 /// Bounds the memory for the rows of a results file or a settlement log.
 const MAX_CANDIDATE_COUNT: usize = 1 << 16;
@@ -55,12 +53,6 @@ pub(super) async fn check_plain_ids<R: Record>(
     Err(BulkError::Malformed { line: entries[index].lines[0], message })
 }
 
-fn list_results_paths(options: &ImportOptions) -> Vec<PathBuf> {
-    let default_path = derive_results_path(&options.input_path);
-    let other_path = options.results_path.clone().filter(|path| *path != default_path);
-    other_path.into_iter().chain([default_path]).collect()
-}
-
 fn contains_key<R: Record>(sorted_keys: &[R::Key], id: &str) -> bool {
     R::parse_key(id).is_ok_and(|key| sorted_keys.binary_search(&key).is_ok())
 }
@@ -69,8 +61,8 @@ fn derive_ledger_key(client: &Client, id: &str) -> Option<PaymentId> {
     Some(client.get_scope().namespace.derive_ledger_id(OperationId::derive_payment_id(id).ok()?))
 }
 
-/// Fails if a settlement log lists one of the sorted `new_keys` with a committed settlement that is
-/// not among `settlement_ids`, the file's own. Returns those of them that no log lists, sorted.
+/// Fails if a settlement log lists one of the sorted `new_keys` with a committed or pending settlement
+/// that is not among `settlement_ids`, the file's own. Returns those of them that no log lists, sorted.
 pub(super) async fn check_settlement_logs<R: Record>(
     client: &Client,
     options: &ImportOptions,
@@ -79,27 +71,40 @@ pub(super) async fn check_settlement_logs<R: Record>(
 ) -> Result<Vec<PaymentId>, BulkError> {
     settlement_ids.sort_unstable();
     let (mut is_logged, mut candidates) = (vec![false; settlement_ids.len()], Vec::new());
+    let mut pending_rows = Vec::new();
     for path in list_results_paths(options) {
+        // Each with the number of its attempts that have not ended.
+        let mut attempts = BTreeMap::<PaymentId, (LogRow, u32)>::new();
         for row in read_log(&path) {
             let row = row?;
             let Ok(settlement_id) = row.settlement_id.parse() else { continue };
             if let Ok(index) = settlement_ids.binary_search(&settlement_id) {
                 is_logged[index] = true;
-            } else if contains_key::<R>(new_keys, &row.id) {
+            } else if !contains_key::<R>(new_keys, &row.id) {
+                continue;
+            } else if row.is_pending {
+                attempts.entry(settlement_id).or_insert((row, 0)).1 += 1;
+            } else {
+                if let Some((row, count @ 2..)) = attempts.remove(&settlement_id) {
+                    attempts.insert(settlement_id, (row, count - 1));
+                }
                 candidates.push((settlement_id, row));
                 if candidates.len() == MAX_CANDIDATE_COUNT {
                     check_log_rows(client, std::mem::take(&mut candidates)).await?;
                 }
             }
         }
+        pending_rows.extend(attempts.into_iter().map(|(id, (row, _))| (id, row)));
     }
     check_log_rows(client, candidates).await?;
+    check_log_rows(client, pending_rows).await?;
     let mut is_logged = is_logged.into_iter();
     settlement_ids.retain(|_| is_logged.next() == Some(false));
     Ok(settlement_ids)
 }
 
-/// Only the ledger's record is evidence, because the row may be unsent, or sent to another ledger.
+/// Only the ledger's record shows a commit, because the row may be unsent, or sent to another ledger.
+/// A pending row without an outcome may commit at any time, because a key cannot be cancelled.
 async fn check_log_rows(client: &Client, rows: Vec<(PaymentId, LogRow)>) -> Result<(), BulkError> {
     if rows.is_empty() {
         return Ok(());
@@ -107,6 +112,15 @@ async fn check_log_rows(client: &Client, rows: Vec<(PaymentId, LogRow)>) -> Resu
     let ids = Vec::from_iter(rows.iter().map(|(id, _)| *id));
     let operations = client.find_payments(&ids, Consistency::Current).await?;
     for ((_, row), stored) in rows.iter().zip(operations) {
+        if stored.is_none() && row.is_pending {
+            let message = format!(
+                "an earlier run may have sent the id {} from this line with another kind or \
+                 settled_payment_id, and that settlement can still commit; restore the row to get \
+                 its outcome, or give a new payment another id",
+                quote_text(&row.id)
+            );
+            return Err(BulkError::Malformed { line: row.line, message });
+        }
         if let Some(stored) = stored
             && let Body::Settlement(settlement) = &stored.operation.body
             && stored.outcome.get_refusal().is_none()
@@ -168,19 +182,6 @@ pub(super) async fn check_previous_results<R: Record>(
 
 /// By block and ledger-wide key: the row's line in the earlier run, and its `id`.
 type Candidates = BTreeMap<BlockNumber, HashMap<PaymentId, (u64, String)>>;
-
-/// Returns `None` unless `path` is a regular file with results.
-fn open_results(path: &Path) -> Option<RowReader> {
-    let columns = Columns {
-        names: &["id", "line", "block", "status", "replayed", "reason", "account", "message"],
-        required_names: &["id", "line"],
-        required_integer_name: Some("line"),
-        kinds_without_integer: &[],
-        ignored_names: Vec::new(),
-        asset_codes: Vec::new(),
-    };
-    RowReader::new(path.is_file().then(|| File::open(path).ok())??, columns).ok()
-}
 
 async fn check_blocks(client: &Client, candidates: Candidates) -> Result<(), BulkError> {
     for (block, rows) in candidates {

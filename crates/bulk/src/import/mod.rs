@@ -96,6 +96,8 @@ trait Record: Sized + Send + Sync + 'static {
     const REQUIRED_INTEGER_COLUMN: &str;
     /// The values of `kind` with which [`Self::REQUIRED_INTEGER_COLUMN`] may be empty.
     const KINDS_WITHOUT_INTEGER: &[&str] = &[];
+    /// Whether an `id` is any text, whose other spellings are other IDs.
+    const HAS_TEXT_IDS: bool = false;
     /// The column of [`Self::sum_amounts`].
     const TOTAL_COLUMN: &str;
     /// Records that are applied together.
@@ -271,7 +273,7 @@ async fn process_window<R: Record>(
     input: Arc<InputFile<R>>,
     mut entries: Vec<Entry<R>>,
 ) -> Result<(ImportReport, Vec<u8>), BulkError> {
-    settlement_log::append_entries(&input, &entries)?;
+    settlement_log::append_stored_entries(&input, &entries)?;
     let options = &input.options;
     let mut results = Vec::new().into_iter();
     if let Some(client) = client.filter(|_| !input.is_stopped()) {
@@ -279,7 +281,9 @@ async fn process_window<R: Record>(
             .iter()
             .filter_map(|entry| Some((entry.record.as_ref().ok()?, entry.prediction.stage)));
         let records: Vec<_> = records.collect();
+        settlement_log::start_attempts(options, &entries)?;
         results = R::apply_window(&client, &input, &records).await.into_iter();
+        settlement_log::end_attempts(options, &entries, results.as_slice())?;
         moved_amounts::set_committed_amounts(&client, &mut entries, results.as_slice()).await;
     }
     let mut report = ImportReport::default();

@@ -213,6 +213,7 @@ impl Record for PaymentRecord {
     const REQUIRED_COLUMNS: &[&str] = &["id", "amount", "asset"];
     const REQUIRED_INTEGER_COLUMN: &str = "amount";
     const KINDS_WITHOUT_INTEGER: &[&str] = &["sweep", "capture", "void", "refund"];
+    const HAS_TEXT_IDS: bool = true;
     const TOTAL_COLUMN: &str = "amount";
     const WINDOW_SIZE: usize = 1 << 18;
     /// A window may spend what any earlier one credits.

@@ -3,15 +3,19 @@
 //! Such IDs are different IDs, and making them equal would change stored IDs. So the check looks the
 //! other spellings up. Every number is looked up in the widths of real reference formats. The wider
 //! ones are too many for a large file, so a sample shows which of them to look up for all rows.
+//! Mixed cases are too many even for one ID, so only an earlier run's results lead to them.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 
-use foldhash::HashSet;
+use foldhash::{HashSet, quality::FixedState};
 use mergeledger_client::{Client, Consistency};
-use mergeledger_schema::{MAX_ID_BYTES, OperationId, quote_text};
+use mergeledger_schema::{MAX_ID_BYTES, OperationId, quote_text, unescape_formula};
 use mergeledger_types::{PaymentId, StoredOperation};
 
-use super::{Entry, Record};
+use super::results::{list_results_paths, open_results};
+use super::spill_map::SpillMap;
+use super::{Entry, ImportOptions, Record};
 use crate::BulkError;
 
 const MAX_CALL_LOOKUP_COUNT: usize = 1 << 16;
@@ -22,6 +26,60 @@ const FULL_WINDOW_SAMPLE_COUNT: usize = 256;
 const MAX_UNSAMPLED_WIDTH: usize = 32;
 /// Bounds the memory. With more, the check fails even if the file has each paid spelling too.
 pub(super) const MAX_RESPELLING_COUNT: usize = 1 << 20;
+
+/// The most entries of [`EarlierSpellings`] in memory.
+const MAX_RESIDENT_SPELLING_COUNT: usize = 1 << 18;
+
+/// The IDs of earlier results that no other lookup finds, by [`hash_folded_id`], separated by line breaks.
+pub(super) struct EarlierSpellings(SpillMap<String>);
+
+impl EarlierSpellings {
+    pub fn read_results<R: Record>(options: &ImportOptions) -> Result<Self, BulkError> {
+        let mut map = SpillMap::<String>::new(MAX_RESIDENT_SPELLING_COUNT);
+        let paths = if R::HAS_TEXT_IDS { list_results_paths(options) } else { Vec::new() };
+        for mut reader in paths.iter().filter_map(|path| open_results(path)) {
+            // A killed run can leave an incomplete last row.
+            while let Ok(Some(row)) = reader.read_row() {
+                let id = unescape_formula(row.get_text(0).unwrap_or_default());
+                if is_always_looked_up(&id) || OperationId::derive_payment_id(&id).is_err() {
+                    continue;
+                }
+                let key = hash_folded_id(&id);
+                let spellings = map.find_value(key)?.unwrap_or_default();
+                if !spellings.lines().any(|spelling| spelling == id) {
+                    map.insert_value(key, spellings + &id + "\n")?;
+                }
+            }
+        }
+        Ok(Self(map))
+    }
+
+    fn list_spellings(&self, id: &str) -> Result<Vec<String>, BulkError> {
+        let (spellings, folded_id) = (self.0.find_value(hash_folded_id(id))?, fold_id(id));
+        let spellings = spellings.iter().flat_map(|spellings| spellings.lines());
+        Ok(spellings.filter(|it| fold_id(it) == folded_id).map(str::to_owned).collect())
+    }
+}
+
+fn is_number(id: &str) -> bool {
+    id.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_always_looked_up(id: &str) -> bool {
+    match is_number(id) {
+        true => id.len() <= MAX_UNSAMPLED_WIDTH,
+        false => id.is_ascii() && list_case_variants(id).iter().any(|variant| variant == id),
+    }
+}
+
+/// Returns one text for all spellings of `id`.
+fn fold_id(id: &str) -> String {
+    if is_number(id) { id.trim_start_matches('0').to_owned() } else { id.to_uppercase() }
+}
+
+fn hash_folded_id(id: &str) -> u64 {
+    FixedState::default().hash_one(fold_id(id))
+}
 
 /// A row whose `id` is unused, and whose content has committed under `paid_id`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +117,7 @@ pub(super) async fn find_respellings<R: Record>(
     client: &Client,
     entries: &[Entry<R>],
     new_entries: &[&Entry<R>],
+    earlier_spellings: &EarlierSpellings,
 ) -> Result<Vec<Respelling>, BulkError> {
     if new_entries.is_empty() {
         return Ok(Vec::new());
@@ -68,8 +127,8 @@ pub(super) async fn find_respellings<R: Record>(
     let window_ids = records.map(|it| namespace.derive_ledger_id(it.get_operation_id())).collect();
     let (respellings, stored_widths) = Default::default();
     let mut search = SpellingSearch { client, window_ids, respellings, stored_widths };
-    let (numeric_entries, text_entries): (Vec<_>, Vec<_>) = (new_entries.iter().copied())
-        .partition(|entry| entry.id.bytes().all(|byte| byte.is_ascii_digit()));
+    let (numeric_entries, text_entries): (Vec<_>, Vec<_>) =
+        (new_entries.iter().copied()).partition(|entry| is_number(&entry.id));
 
     let is_full = entries.len() == R::WINDOW_SIZE;
     let sample_count = if is_full { FULL_WINDOW_SAMPLE_COUNT } else { PARTIAL_WINDOW_SAMPLE_COUNT };
@@ -77,10 +136,13 @@ pub(super) async fn find_respellings<R: Record>(
     let sample = numeric_entries.iter().step_by(stride).chain(numeric_entries.last());
     let sample = Vec::from_iter(sample.copied());
     let sampled_widths = MAX_UNSAMPLED_WIDTH + 1..=MAX_ID_BYTES;
-    search.look_up_spellings(&sample, |id| pad_number(id, sampled_widths.clone())).await?;
+    search.look_up_spellings(&sample, |id| Ok(pad_number(id, sampled_widths.clone()))).await?;
     let widths = Vec::from_iter((1..=MAX_UNSAMPLED_WIDTH).chain(search.stored_widths.clone()));
-    search.look_up_spellings(&numeric_entries, |id| pad_number(id, widths.iter().copied())).await?;
-    search.look_up_spellings(&text_entries, list_case_variants).await?;
+    search
+        .look_up_spellings(&numeric_entries, |id| Ok(pad_number(id, widths.iter().copied())))
+        .await?;
+    search.look_up_spellings(&text_entries, |id| Ok(list_case_variants(id))).await?;
+    search.look_up_spellings(new_entries, |id| earlier_spellings.list_spellings(id)).await?;
 
     let mut respellings = search.respellings;
     respellings.sort_unstable();
@@ -101,7 +163,7 @@ impl SpellingSearch<'_> {
     async fn look_up_spellings<R: Record>(
         &mut self,
         entries: &[&Entry<R>],
-        list_spellings: impl Fn(&str) -> Vec<String>,
+        list_spellings: impl Fn(&str) -> Result<Vec<String>, BulkError>,
     ) -> Result<(), BulkError> {
         let mut entries = entries.iter();
         loop {
@@ -110,7 +172,7 @@ impl SpellingSearch<'_> {
                 && let Some(entry) = entries.next()
             {
                 let Some(payment) = entry.get_payment() else { continue };
-                for text in list_spellings(&entry.id) {
+                for text in list_spellings(&entry.id)? {
                     let key = OperationId::derive_payment_id(&text).expect("the length is valid");
                     let id = payment.derive_id_with_key(key, &self.client.get_scope().namespace);
                     if !self.window_ids.contains(&id) {

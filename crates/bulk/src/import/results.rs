@@ -15,6 +15,7 @@ use super::planner::Prediction;
 use super::{Entry, ImportOptions, Record, RowError};
 use crate::BulkError;
 use crate::encoder::{Format, RowEncoder};
+use crate::rows::{Columns, RowReader};
 
 const COLUMNS: &str = "line,id,status,block,replayed,reason,account,message";
 
@@ -42,6 +43,26 @@ struct ResultRow<'a> {
 /// Returns the default path of the results file.
 pub fn derive_results_path(input_path: &Path) -> PathBuf {
     input_path.with_added_extension("results.csv")
+}
+
+/// Returns the paths at which an earlier run may have written results.
+pub(super) fn list_results_paths(options: &ImportOptions) -> Vec<PathBuf> {
+    let default_path = derive_results_path(&options.input_path);
+    let other_path = options.results_path.clone().filter(|path| *path != default_path);
+    other_path.into_iter().chain([default_path]).collect()
+}
+
+/// Returns `None` unless `path` is a regular file with results. Its first columns are `id`, `line` and `block`.
+pub(super) fn open_results(path: &Path) -> Option<RowReader> {
+    let columns = Columns {
+        names: &["id", "line", "block", "status", "replayed", "reason", "account", "message"],
+        required_names: &["id", "line"],
+        required_integer_name: Some("line"),
+        kinds_without_integer: &[],
+        ignored_names: Vec::new(),
+        asset_codes: Vec::new(),
+    };
+    RowReader::new(path.is_file().then(|| std::fs::File::open(path).ok())??, columns).ok()
 }
 
 fn get_format(path: &Path) -> Format {

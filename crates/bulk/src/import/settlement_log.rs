@@ -1,4 +1,4 @@
-//! The settlement log: the derived ID of each settlement row, beside the results file.
+//! The settlement log: the derived ID of each settlement row, beside the input and the results file.
 //!
 //! Each run rewrites the results, and has a row's block only after its outcome. The log is synced
 //! before the submission and is only appended to, so it also covers a run that is interrupted.
@@ -7,57 +7,101 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
+use mergeledger_client::SubmitResult;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, InputFile, Record};
+use super::results::list_results_paths;
+use super::{Entry, ImportOptions, InputFile, Record};
 use crate::BulkError;
 
-/// One line of JSON. It states that the row may have been submitted, and nothing about its outcome.
+/// One line of JSON. It states nothing about the outcome.
 #[derive(Deserialize, Serialize)]
 pub(super) struct LogRow {
     pub line: u64,
     pub id: String,
     pub settlement_id: String,
+    /// The row is about to be submitted. A later log row without this flag ends that attempt.
+    pub is_pending: bool,
 }
 
 fn derive_log_path(results_path: &Path) -> PathBuf {
     results_path.with_added_extension("settlements")
 }
 
-/// Appends the settlements among `entries` that the check has not found in a log.
-pub(super) fn append_entries<R: Record>(
+fn is_new_settlement<R: Record>(entry: &Entry<R>) -> bool {
+    !entry.prediction.is_stored
+        && entry.get_payment().is_some_and(|it| it.get_settlement().is_some())
+}
+
+/// Appends the settlements among `entries` that have an outcome, but are in no log.
+pub(super) fn append_stored_entries<R: Record>(
     input: &InputFile<R>,
     entries: &[Entry<R>],
 ) -> Result<(), BulkError> {
-    let results_path = input.options.results_path.as_deref();
-    let Some(results_path) = results_path.filter(|it| !input.options.is_dry_run && is_regular(it))
-    else {
-        return Ok(());
-    };
+    let is_unlogged = |id| input.plan.unlogged_settlement_ids.binary_search(&id).is_ok();
+    let entries = entries.iter().filter(|entry| {
+        entry.prediction.is_stored
+            && entry.get_payment().map(Record::get_operation_id).is_some_and(is_unlogged)
+    });
+    append_rows(&input.options, entries, false)
+}
+
+/// Must precede the submission of `entries`.
+pub(super) fn start_attempts<R: Record>(
+    options: &ImportOptions,
+    entries: &[Entry<R>],
+) -> Result<(), BulkError> {
+    append_rows(options, entries.iter().filter(|entry| is_new_settlement(entry)), true)
+}
+
+/// `results` has one element for each valid one of `entries`. An unknown result leaves its row pending.
+pub(super) fn end_attempts<R: Record>(
+    options: &ImportOptions,
+    entries: &[Entry<R>],
+    results: &[Option<SubmitResult>],
+) -> Result<(), BulkError> {
+    let entries = (entries.iter().filter(|entry| entry.record.is_ok()).zip(results)).filter(
+        |(entry, result)| is_new_settlement(entry) && **result != Some(SubmitResult::Unknown),
+    );
+    append_rows(options, entries.map(|(entry, _)| entry), false)
+}
+
+fn append_rows<'a, R: Record>(
+    options: &ImportOptions,
+    entries: impl Iterator<Item = &'a Entry<R>>,
+    is_pending: bool,
+) -> Result<(), BulkError> {
     let mut text = String::new();
-    for entry in entries {
-        if let Some(id) = entry.get_payment().map(Record::get_operation_id)
-            && input.plan.unlogged_settlement_ids.binary_search(&id).is_ok()
+    for entry in entries.filter(|_| !options.is_dry_run) {
+        let id = entry.get_payment().expect("the entry is a settlement").get_operation_id();
+        let (line, settlement_id) = (entry.lines[0], id.to_string());
+        let row = LogRow { line, id: entry.id.clone(), settlement_id, is_pending };
+        text += &serde_json::to_string(&row).expect("a row has only strings and integers");
+        text.push('\n');
+    }
+    for results_path in list_results_paths(options).iter().filter(|_| !text.is_empty()) {
+        let is_results_file = options.results_path.as_ref() == Some(results_path);
+        if is_system_path(results_path) || is_results_file && !results_path.is_file() {
+            continue;
+        }
+        let path = derive_log_path(results_path);
+        // `--results` exists for an input whose directory is not writable.
+        let is_unwritable = |kind| {
+            use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+            !is_results_file && matches!(kind, PermissionDenied | ReadOnlyFilesystem)
+        };
+        if let Err(error) = append_durably(&path, &text)
+            && !is_unwritable(error.kind())
         {
-            let row = LogRow {
-                line: entry.lines[0],
-                id: entry.id.clone(),
-                settlement_id: id.to_string(),
-            };
-            text += &serde_json::to_string(&row).expect("a row has only strings and integers");
-            text.push('\n');
+            return Err(BulkError::OutputFile { path, error });
         }
     }
-    if text.is_empty() {
-        return Ok(());
-    }
-    let path = derive_log_path(results_path);
-    append_durably(&path, &text).map_err(|error| BulkError::OutputFile { path, error })
+    Ok(())
 }
 
 /// `/dev/stdout` is a symbolic link, whose target can be a regular file.
-fn is_regular(path: &Path) -> bool {
-    path.is_file() && !path.starts_with("/dev") && !path.starts_with("/proc")
+fn is_system_path(path: &Path) -> bool {
+    path.starts_with("/dev") && !path.starts_with("/dev/shm") || path.starts_with("/proc")
 }
 
 fn append_durably(path: &Path, text: &str) -> io::Result<()> {

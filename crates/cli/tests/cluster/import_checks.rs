@@ -267,6 +267,24 @@ fn padded_id_outside_the_sample_is_found() {
 }
 
 #[test]
+fn any_spelling_in_the_earlier_results_is_found() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 20_000), (2, 0)]);
+    let write_ids = |ids: &[String]| {
+        let rows = String::from_iter(ids.iter().map(|id| format!("{id},1,2,1,XTS\n")));
+        cluster.write_file("p.csv", format!("id,from,to,amount,asset\n{rows}"));
+    };
+    write_ids(&["McDonald-1".to_owned(), "Zoë-1".to_owned(), format!("{:033}", 5000)]);
+    cluster.run_json("import payments p.csv --expected-total 3");
+    let numbers = Vec::from_iter((1..=10_000).map(|id| id.to_string()));
+    for ids in [vec!["MCDONALD-1".to_owned()], vec!["ZOË-1".to_owned()], numbers] {
+        write_ids(&ids);
+        let text = cluster.run_text("import payments p.csv --dry-run", 1);
+        assert!(text.contains("was already paid"), "{text}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the check missed the paid spelling")]
 fn known_bug_id_with_over_32_digits_outside_the_sample_is_found() {
     let text = check_large_file_after_padded_payments(33, &[(5000, 1)]);

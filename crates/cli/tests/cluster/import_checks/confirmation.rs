@@ -215,6 +215,17 @@ fn unverified_last_value_is_accepted_only_if_it_cannot_loosen_a_limit() {
     assert_eq!(cluster.export_balances().len(), 3 + 4);
 }
 
+/// listed-11.
+#[test]
+#[should_panic(expected = "the truncated reference was stored")]
+fn known_bug_truncated_last_reference_is_not_stored() {
+    let cluster = start_cluster();
+    let text = "id,from,to,amount,asset,reference\na,1,2,700,XTS,502\n";
+    cluster.write_file("p.csv", &text[..text.len() - 2]);
+    cluster.run_command("import payments p.csv --expected-total 700");
+    assert_eq!(cluster.export_balances()[&2], 0, "the truncated reference was stored");
+}
+
 #[test]
 fn predicted_refusal_applies_nothing_and_uses_no_id() {
     let cluster = start_cluster();

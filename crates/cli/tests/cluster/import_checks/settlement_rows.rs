@@ -1,7 +1,9 @@
 //! A settlement's row is not applied again after its `id` was respelled, or another column was edited.
 
+use rustix::process::Signal;
+
 use super::start_cluster;
-use crate::harness::TestCluster;
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 
 /// Account 1 has paid `order-1` and `order-2` to account 2, and holds `hold-1` and `hold-2` for it.
 fn commit_parents(cluster: &TestCluster, options: &str) {
@@ -126,13 +128,76 @@ fn results_of_another_ledger_stop_no_import() {
     assert_eq!(cluster.export_balances()[&2], 1960);
 }
 
+/// Kills an import of the rows `r0` to `r499`, each with `fields`. A cap delays the last row for 100 s,
+/// but the run leaves no evidence that it was not sent.
+fn start_with_killed_import(fields: &str) -> TestCluster {
+    let cluster = TestCluster::start("--nodes 1");
+    cluster.import_accounts([(1, 10_000), (2, 0)]);
+    commit_parents(&cluster, "");
+    cluster.run_json("account update 2 --debit-cap-per-block 1");
+    let rows = String::from_iter((0..500).map(|id| format!("r{id},{fields}\n")));
+    cluster.write_file("p.csv", format!("id,kind,from,to,amount,asset,settled_payment_id\n{rows}"));
+    let mut command = cluster.create_command("import payments p.csv --expected-total 500");
+    let import = BackgroundProcess::spawn(&mut command);
+    wait_until("the first row commits", || cluster.export_balances()[&2] < 2000);
+    import.send_signal(Signal::KILL);
+    import.wait_for_output();
+    cluster.run_json("account update 2 --debit-cap-per-block none");
+    cluster
+}
+
+/// senders-1.
+#[test]
+fn edited_row_is_not_applied_while_its_first_submission_is_undecided() {
+    let cluster = start_with_killed_import("refund,,,1,XTS,order-1");
+    let edited_row = "r499,refund,,,40,XTS,order-2";
+    let text = import_rows(&cluster, edited_row, "", 1);
+    assert!(text.contains("that settlement can still commit"), "{text}");
+    // A stored refusal resolves the row.
+    cluster.run_json("account freeze 1");
+    import_rows(&cluster, "r499,refund,,,40,XTS,order-1", "--allow-refusals", 3);
+    cluster.run_json("account unfreeze 1");
+    import_rows(&cluster, edited_row, "", 0);
+}
+
+#[test]
+#[should_panic(expected = "the edited row was paid")]
+fn known_bug_undecided_transfer_that_is_edited_into_a_refund_is_not_applied() {
+    let cluster = start_with_killed_import("transfer,2,1,1,XTS,");
+    let rows = cluster.read_file("p.csv");
+    let header = rows.lines().next().unwrap();
+    cluster.write_file("p.csv", format!("{header}\nr499,refund,,,1,XTS,order-1\n"));
+    let output = cluster.run_command("import payments p.csv --expected-total 1");
+    assert!(!output.status.success(), "the edited row was paid");
+}
+
+#[test]
+fn row_whose_refusal_was_not_stored_can_be_corrected() {
+    let cluster = start_with_parents();
+    cluster.run_json("payment refund order-1 --key all");
+    import_rows(&cluster, "a,refund,,,40,XTS,order-1", "--allow-refusals", 3);
+    import_rows(&cluster, "a,refund,,,40,XTS,order-2", "", 0);
+}
+
+/// runbooks-1.
+#[test]
+fn edited_row_is_found_whatever_results_file_each_run_has() {
+    let cluster = start_with_parents();
+    for (id, first_path) in [("a", "/dev/null"), ("b", "first.csv")] {
+        let options = format!("--results {first_path}");
+        import_rows(&cluster, &format!("{id},refund,,,40,XTS,order-1"), &options, 0);
+        let row = format!("{id},refund,,,40,XTS,order-2");
+        let text = import_rows(&cluster, &row, "--results second.csv", 1);
+        assert!(text.contains("an earlier run has applied the id"), "{text}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the edited row was paid again")]
 fn known_bug_row_with_an_edited_parent_is_found_without_its_results_file() {
     let cluster = start_with_parents();
-    import_rows(&cluster, "a,refund,,,40,XTS,order-1", "--results /dev/null", 0);
-    let rows = cluster.read_file("p.csv").replace("order-1", "order-2");
-    cluster.write_file("p.csv", rows);
-    cluster.run_command("import payments p.csv --expected-total 40");
+    import_rows(&cluster, "a,refund,,,40,XTS,order-1", "", 0);
+    cluster.write_file("copy.csv", cluster.read_file("p.csv").replace("order-1", "order-2"));
+    cluster.run_command("import payments copy.csv --expected-total 40");
     assert_eq!(cluster.export_balances()[&2], 1960, "the edited row was paid again");
 }
