@@ -81,7 +81,11 @@ pub(crate) async fn get_account(request: ApiRequest) -> Result<Response, Problem
     let ReadConsistency(consistency) = request.read_consistency().await?;
     let id = parse_path_account(&request)?;
     let account = read_account(&request.gateway, &request.caller, id, consistency).await?;
-    request.gateway.budgets.lists.create_json_response(account.encode_json())
+    request
+        .gateway
+        .budgets
+        .lists
+        .create_json_response(request.caller.secret_hash, account.encode_json())
 }
 
 pub(crate) async fn read_account(
@@ -133,7 +137,7 @@ pub(crate) async fn list_accounts(request: ApiRequest) -> Result<Response, Probl
     let mut answer = gateway.client.read_accounts(&ids, consistency).await?;
     caller.hide_accounts(&ids, &mut answer.accounts);
     let list = AccountListResponse::new(&ids, &answer.accounts, answer.block);
-    gateway.budgets.lists.create_json_response(list.encode_json())
+    gateway.budgets.lists.create_json_response(caller.secret_hash, list.encode_json())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -40,7 +40,10 @@ pub(crate) fn admit_request(
     metrics.record_authentication(caller.as_ref().map_or_else(Problem::get_code, |_| "accepted"));
     let mut rejection_wait = None;
     let admission = caller.and_then(|caller| {
-        hook.record_authentication();
+        if !hook.record_authentication(&caller.secret_hash) {
+            let detail = "too many connections have a request of this token; nothing was submitted";
+            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail));
+        }
         route.check_query(request.uri())?;
         let class = if is_read { RequestClass::Read } else { RequestClass::Write };
         let uri_bytes = count_uri_bytes(request.uri());

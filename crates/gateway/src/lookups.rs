@@ -59,7 +59,10 @@ async fn read_accounts(
     let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let mut answer = gateway.client.read_accounts(&lookup.ids, consistency).await?;
     caller.hide_accounts(&lookup.ids, &mut answer.accounts);
-    gateway.budgets.lists.create_json_response(encode_answer(&lookup.ids, &answer))
+    gateway
+        .budgets
+        .lists
+        .create_json_response(caller.secret_hash, encode_answer(&lookup.ids, &answer))
 }
 
 /// Get many operations and their outcomes
@@ -79,7 +82,7 @@ pub(crate) async fn look_up_payments(mut request: ApiRequest) -> Result<Response
     let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let ids = lookup.parse_ids()?;
     let list = PaymentLookupResponse::read_payments(&caller.client, ids, consistency).await?;
-    gateway.budgets.lists.create_json_response(list.encode_json())
+    gateway.budgets.lists.create_json_response(caller.secret_hash, list.encode_json())
 }
 
 async fn admit_lookup<Id>(

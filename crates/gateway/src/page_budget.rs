@@ -63,7 +63,7 @@ impl PageBudget {
         secret_hash: [u8; 32],
         row_count: u32,
     ) -> Result<PageReservation, Problem> {
-        let share = self.token_shares.get_share(secret_hash, || Semaphore::new(TOKEN_SHARE_BYTES));
+        let share = self.get_token_share(secret_hash);
         let byte_count = compute_page_bytes(row_count);
         let acquire = async {
             let share_permit = acquire_permits(&share, byte_count).await;
@@ -79,16 +79,26 @@ impl PageBudget {
     }
 
     /// For a list whose size is known only after its read. It is in memory by then, so it cannot wait.
-    pub fn create_json_response(&self, json: Vec<u8>) -> Result<Response, Problem> {
+    pub fn create_json_response(
+        &self,
+        secret_hash: [u8; 32],
+        json: Vec<u8>,
+    ) -> Result<Response, Problem> {
         let reserve_json = || {
-            let byte_count = json.len().min(MAX_PENDING_PAGE_BYTES) as u32;
-            Arc::clone(&self.memory).try_acquire_many_owned(byte_count).map_err(|_| {
+            let byte_count = json.len().min(TOKEN_SHARE_BYTES) as u32;
+            let permits = [self.get_token_share(secret_hash), Arc::clone(&self.memory)]
+                .map(|semaphore| semaphore.try_acquire_many_owned(byte_count).ok());
+            permits.into_iter().collect::<Option<Vec<_>>>().ok_or_else(|| {
                 let detail = format!("no memory for a reply of {} bytes", json.len());
                 Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail)
             })
         };
         let permit = (json.len() > CHUNK_BYTES).then(reserve_json).transpose()?;
         Ok(create_json_response(json, permit, BODY_TIMEOUT))
+    }
+
+    fn get_token_share(&self, secret_hash: [u8; 32]) -> Arc<Semaphore> {
+        self.token_shares.get_share(secret_hash, || Semaphore::new(TOKEN_SHARE_BYTES))
     }
 }
 
@@ -224,8 +234,17 @@ mod tests {
         let memory = Arc::new(Semaphore::new(5 * CHUNK_BYTES));
         let budget = PageBudget { memory, ..PageBudget::default() };
         let large_list = vec![0; 3 * CHUNK_BYTES];
-        let _unread = budget.create_json_response(large_list.clone()).unwrap();
-        assert_eq!(budget.create_json_response(large_list).unwrap_err().get_code(), "overloaded");
-        assert!(budget.create_json_response(vec![0]).is_ok());
+        let _unread = budget.create_json_response([1; 32], large_list.clone()).unwrap();
+        let problem = budget.create_json_response([2; 32], large_list).unwrap_err();
+        assert_eq!(problem.get_code(), "overloaded");
+        assert!(budget.create_json_response([2; 32], vec![0]).is_ok());
+    }
+
+    #[tokio::test]
+    async fn unread_lists_of_one_token_leave_memory_for_another() {
+        let budget = PageBudget::default();
+        let create_list = |token| budget.create_json_response([token; 32], vec![0; 6 << 20]).ok();
+        let unread_lists = Vec::from_iter(std::iter::from_fn(|| create_list(1)));
+        assert!(!unread_lists.is_empty() && create_list(2).is_some());
     }
 }

@@ -7,7 +7,7 @@
 //! All threads share the table's lock. So a request takes it only if it makes its connection busy or
 //! idle, or if the connection's buffers exceed their allowance.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -36,6 +36,11 @@ const SOFT_BUFFER_LIMIT_BYTES: usize = 128 << 20;
 /// Above this total, the oldest buffer does so at any age, unless it is the only one.
 const HARD_BUFFER_LIMIT_BYTES: usize = 512 << 20;
 const BUFFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A token has at most this multiple of the remaining busy connections, as of a gateway's memory.
+const MAX_HELD_TO_FREE_RATIO: usize = 7;
+
+/// The start of a token's secret hash.
+pub(crate) type TokenKey = [u8; 8];
 
 #[derive(Clone)]
 pub(crate) struct ConnectionTable {
@@ -54,6 +59,8 @@ struct TableState {
     anonymous_connections: BTreeMap<u64, u64>,
     /// The same for the others that have no request in flight.
     idle_connections: BTreeMap<u64, u64>,
+    /// The others, by the token whose request made each one busy. No count is 0.
+    busy_counts: HashMap<TokenKey, usize>,
     /// Oldest first. Those of removed connections stay until they are dropped or are the oldest.
     buffers: BTreeMap<u64, BufferEntry>,
     /// Both count only the buffers of open connections.
@@ -65,7 +72,7 @@ struct TableState {
 
 struct ConnectionEntry {
     last_use: u64,
-    is_busy: bool,
+    busy_token: Option<TokenKey>,
     buffered_bytes: usize,
     buffer_count: usize,
     eviction: Arc<Notify>,
@@ -186,7 +193,7 @@ impl TableState {
         let id = self.take_sequence();
         let entry = ConnectionEntry {
             last_use: id,
-            is_busy: false,
+            busy_token: None,
             buffered_bytes: 0,
             buffer_count: 0,
             eviction,
@@ -197,21 +204,38 @@ impl TableState {
     }
 
     /// Marks an open connection as authenticated and just used.
-    fn record_use(&mut self, id: u64, is_busy: bool) {
+    fn record_use(&mut self, id: u64, busy_token: Option<TokenKey>) {
         let sequence = self.take_sequence();
         let Some(entry) = self.connections.get_mut(&id) else { return };
-        if !entry.is_busy && self.idle_connections.remove(&entry.last_use).is_none() {
+        if entry.busy_token.is_none() && self.idle_connections.remove(&entry.last_use).is_none() {
             self.anonymous_connections.remove(&entry.last_use);
         }
-        (entry.last_use, entry.is_busy) = (sequence, is_busy);
-        if !is_busy {
-            self.idle_connections.insert(sequence, id);
+        entry.last_use = sequence;
+        let previous_token = std::mem::replace(&mut entry.busy_token, busy_token);
+        self.decrement_busy_count(previous_token);
+        match busy_token {
+            Some(token) => *self.busy_counts.entry(token).or_default() += 1,
+            None => drop(self.idle_connections.insert(sequence, id)),
         }
+    }
+
+    fn decrement_busy_count(&mut self, token: Option<TokenKey>) {
+        if let Some(Entry::Occupied(mut count)) = token.map(|it| self.busy_counts.entry(it)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    fn count_busy_connections(&self) -> usize {
+        self.connections.len() - self.anonymous_connections.len() - self.idle_connections.len()
     }
 
     fn remove_connection(&mut self, id: u64) {
         let Some(entry) = self.connections.remove(&id) else { return };
         entry.eviction.notify_one();
+        self.decrement_busy_count(entry.busy_token);
         self.anonymous_connections.remove(&entry.last_use);
         self.idle_connections.remove(&entry.last_use);
         self.buffered_bytes -= entry.buffered_bytes;
@@ -274,30 +298,36 @@ impl ConnectionSlot {
     pub fn record_use(&self) {
         let request_count = self.lock_request_count();
         if *request_count == 0 {
-            self.usage.table.lock_state().record_use(self.id, false);
+            self.usage.table.lock_state().record_use(self.id, None);
         }
     }
 
     /// Returns whether the limits admit another request in flight on this connection.
     pub fn can_start_request(&self) -> bool {
         let table = &self.usage.table;
-        let count_busy_connections = || {
-            let state = table.lock_state();
-            state.connections.len()
-                - state.anonymous_connections.len()
-                - state.idle_connections.len()
-        };
         table.request_count.load(Relaxed) < table.max_request_count
-            && (*self.lock_request_count() > 0 || count_busy_connections() < table.max_busy_count)
+            && (*self.lock_request_count() > 0
+                || table.lock_state().count_busy_connections() < table.max_busy_count)
+    }
+
+    /// Returns whether a request of `token` leaves busy connections to the other tokens.
+    pub fn is_within_token_share(&self, token: TokenKey) -> bool {
+        if *self.lock_request_count() > 0 {
+            return true;
+        }
+        let table = &self.usage.table;
+        let state = table.lock_state();
+        let free_count = table.max_busy_count.saturating_sub(state.count_busy_connections());
+        state.busy_counts.get(&token).is_none_or(|&it| it < MAX_HELD_TO_FREE_RATIO * free_count)
     }
 
     /// For a complete request with valid credentials.
-    pub fn start_request(&self) -> RequestGuard {
+    pub fn start_request(&self, token: TokenKey) -> RequestGuard {
         self.usage.table.request_count.fetch_add(1, Relaxed);
         let mut request_count = self.lock_request_count();
         *request_count += 1;
         if *request_count == 1 {
-            self.usage.table.lock_state().record_use(self.id, true);
+            self.usage.table.lock_state().record_use(self.id, Some(token));
         }
         RequestGuard(self.clone())
     }
@@ -326,7 +356,7 @@ impl Drop for RequestGuard {
         let mut request_count = slot.lock_request_count();
         *request_count -= 1;
         if *request_count == 0 {
-            slot.usage.table.lock_state().record_use(slot.id, false);
+            slot.usage.table.lock_state().record_use(slot.id, None);
         }
     }
 }
@@ -373,7 +403,7 @@ mod tests {
     async fn connection_with_a_request_in_flight_is_not_evicted() {
         let table = ConnectionTable::new(2, 2);
         let (busy, idle) = (open_connection(&table).await, open_connection(&table).await);
-        let request = busy.start_request();
+        let request = busy.start_request([1; 8]);
         idle.record_use();
         let third = open_connection(&table).await;
         assert_eq!([&busy, &idle, &third].map(is_open), [true, false, true]);
@@ -387,12 +417,28 @@ mod tests {
     async fn requests_and_busy_connections_are_limited() {
         let table = ConnectionTable::new(2, 2);
         let (first, second) = (open_connection(&table).await, open_connection(&table).await);
-        let _request = first.start_request();
+        let _request = first.start_request([1; 8]);
         assert_eq!([&first, &second].map(ConnectionSlot::can_start_request), [true, false]);
-        let second_request = first.start_request();
+        let second_request = first.start_request([1; 8]);
         assert!(!first.can_start_request());
         drop(second_request);
         assert!(first.can_start_request());
+    }
+
+    #[tokio::test]
+    async fn one_token_leaves_busy_connections_to_the_others() {
+        let table = ConnectionTable::new(128, 1000);
+        for _ in 0..2 {
+            let mut requests = Vec::new();
+            let mut slot = open_connection(&table).await;
+            while slot.is_within_token_share([1; 8]) {
+                requests.push(slot.start_request([1; 8]));
+                slot = open_connection(&table).await;
+            }
+            assert_eq!(requests.len(), 98);
+            assert!(slot.can_start_request() && slot.is_within_token_share([2; 8]));
+        }
+        assert!(table.lock_state().busy_counts.is_empty());
     }
 
     #[tokio::test]

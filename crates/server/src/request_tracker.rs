@@ -3,7 +3,6 @@
 //! A request protects its connection once it is authenticated and complete. Until then the connection
 //! can be evicted, so that slow uploads cannot keep other callers out. Nothing has been submitted by then.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use axum::body::Body;
@@ -13,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use mergeledger_types::{AuthenticationHook, AuthenticationObserver};
 
-use crate::connection_table::{ConnectionSlot, REQUEST_BYTES, RequestGuard};
+use crate::connection_table::{ConnectionSlot, REQUEST_BYTES, RequestGuard, TokenKey};
 use crate::http::ResponseFuture;
 
 /// How the rest of a request's body arrives.
@@ -28,25 +27,31 @@ pub(crate) enum Upload {
 struct RequestTracker {
     slot: ConnectionSlot,
     upload: Upload,
-    is_authenticated: AtomicBool,
+    token: OnceLock<TokenKey>,
     guard: OnceLock<RequestGuard>,
 }
 
 impl RequestTracker {
     fn protect_connection(&self) {
-        if self.is_authenticated.load(Ordering::Relaxed) {
-            self.guard.get_or_init(|| self.slot.start_request());
+        if let Some(&token) = self.token.get() {
+            self.guard.get_or_init(|| self.slot.start_request(token));
         }
     }
 }
 
 impl AuthenticationObserver for RequestTracker {
-    fn record_authentication(&self) {
-        self.is_authenticated.store(true, Ordering::Relaxed);
+    fn record_authentication(&self, secret_hash: &[u8; 32]) -> bool {
+        let token = *secret_hash.first_chunk().expect("a hash is longer than a TokenKey");
+        if !self.slot.is_within_token_share(token) {
+            self.slot.record_use();
+            return false;
+        }
+        self.token.get_or_init(|| token);
         match self.upload {
             Upload::Complete => self.protect_connection(),
             Upload::Connection | Upload::Stream => self.slot.record_use(),
         }
+        true
     }
 }
 
@@ -61,8 +66,8 @@ pub(crate) fn track_request(
     if request.headers().contains_key(header::AUTHORIZATION) && !slot.can_start_request() {
         return Box::pin(std::future::ready(create_overload_response()));
     }
-    let (is_authenticated, guard) = Default::default();
-    let tracker = Arc::new(RequestTracker { slot: slot.clone(), upload, is_authenticated, guard });
+    let (token, guard) = Default::default();
+    let tracker = Arc::new(RequestTracker { slot: slot.clone(), upload, token, guard });
     if upload != Upload::Complete {
         let charge = (upload == Upload::Stream)
             .then(|| slot.charge_buffer(REQUEST_BYTES + count_header_bytes(&request)));

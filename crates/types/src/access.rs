@@ -86,6 +86,7 @@ impl Principal {
 pub type AuthenticationHook = std::sync::Arc<dyn AuthenticationObserver>;
 
 pub trait AuthenticationObserver: Send + Sync {
-    /// The gateway calls this once the request's token is verified.
-    fn record_authentication(&self);
+    /// The gateway calls this once the request's token is verified. Returns false if the request must
+    /// be rejected, because the token has its share of the listener's connections.
+    fn record_authentication(&self, secret_hash: &[u8; 32]) -> bool;
 }

@@ -27,11 +27,23 @@ impl Client {
     /// Returns a configuration with every change that precedes the cut of the current block. From
     /// rules version 4 on, it has every change that was committed before the call.
     pub async fn get_current_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        let read = Box::pin(self.read_current_config());
+        self.handle.config_read.run_read(self.get_timeout(), read).await?;
+        Ok(self.get_cached_config())
+    }
+
+    async fn read_current_config(&self) -> Result<(), ClientError> {
         let block = self.fetch_current_block().await?;
         // Before rules version 4, the barrier's frame can announce a stale
         // version. The feed orders changes and cuts, so a frame from a node with the cut cannot.
         self.wait_for_cut(block).await?;
-        self.get_config().await
+        let driver = self.handle.drivers.get_first_driver();
+        if driver.read_core(ClientCore::get_announced_config_version)
+            > self.get_cached_config().version
+        {
+            self.get_config().await?;
+        }
+        Ok(())
     }
 
     /// Returns the status of a node that has received the cut of `block`.

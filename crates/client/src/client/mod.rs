@@ -7,6 +7,7 @@ mod capacity;
 mod reads;
 mod reserved_ids;
 mod settlements;
+mod shared_read;
 mod submissions;
 mod voter_quorum;
 
@@ -22,6 +23,7 @@ use tokio::sync::oneshot;
 
 use self::block_times::BlockTimeCache;
 use self::capacity::CallerCapacity;
+use self::shared_read::SharedRead;
 pub use self::submissions::ResultStream;
 use crate::config_refresh::refresh_config;
 use crate::connection::{SeedAnswer, query_seeds};
@@ -58,6 +60,7 @@ struct Handle {
     max_pending_count: usize,
     feed_cache: FeedCache,
     block_times: BlockTimeCache,
+    config_read: SharedRead,
     /// The sequencer's voters in the last status that a quorum read has received.
     known_voters: Mutex<Vec<NodeId>>,
 }
@@ -99,6 +102,7 @@ impl Client {
             max_pending_count,
             feed_cache: FeedCache::new(),
             block_times: BlockTimeCache::default(),
+            config_read: SharedRead::default(),
             known_voters: Mutex::default(),
         };
         Ok(Self::from_handle(Arc::new(handle), Arc::new(scope), ActorId::NONE))

@@ -198,6 +198,10 @@ impl ClientCore {
         self.dispatcher.lineage = self.dispatcher.lineage.or(lineage);
     }
 
+    pub fn get_announced_config_version(&self) -> u64 {
+        self.announced_config_version
+    }
+
     pub fn get_lineage(&self) -> Option<Lineage> {
         self.dispatcher.lineage
     }
