@@ -183,8 +183,10 @@ impl UsageState {
     /// `time` is that of the usage.
     pub fn change_limits(&mut self, limits: Bounds<PeriodLimits>, time: BlockTime) {
         let (old, new) = (self.date, time.find_local_date(&limits));
+        // An account forgets its date with its last limit, also between two updates of one block.
+        let keeps_date = has_limit(&self.limits.min) && has_limit(&limits.min);
         self.date = Bounds {
-            min: if has_limit(&self.limits.min) { old.min.max(new.min) } else { new.min },
+            min: if keeps_date { old.min.max(new.min) } else { new.min },
             max: old.max.max(new.max),
         };
         self.discard_unlimited_usage();

@@ -34,7 +34,7 @@ impl Scenario {
         let mut reference =
             Reference::new(ShardCount(self.shard_count), self.first_netting_block, self.clock);
         reference.names_debits_first = self.rules_version >= RulesVersion::PROTOCOL_6;
-        reference.changes_usage_per_update = self.rules_version >= RulesVersion::PROTOCOL_6;
+        reference.rules_version = self.rules_version;
         reference
     }
 }

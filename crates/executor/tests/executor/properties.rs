@@ -9,7 +9,7 @@ use proptest::prelude::*;
 
 use crate::generators::generate_scenario;
 use crate::period_reference::{advance_usage, compute_remainder, compute_remaining_count};
-use crate::reference::{Amounts, Key, get_bounds, get_deltas};
+use crate::reference::{Amounts, Key, Reference, get_bounds, get_deltas};
 use crate::row::{BlockReport, Row, collect_inbox};
 
 fn iter_decided(report: &BlockReport) -> impl Iterator<Item = StoredOperation> {
@@ -70,15 +70,26 @@ fn assert_limits_and_refusals(
     previous_accounts: &BTreeMap<AccountId, Account>,
     row: &Row,
     report: &BlockReport,
-    serial_order: &[PaymentId],
+    reference: &Reference,
 ) {
+    let (serial_order, time) = (&reference.serial_order, row.clock.get_time(row.get_block()));
     let mut snapshot = row.scan_accounts(row.get_block());
     let commits = iter_decided(report).filter(|stored| stored.outcome.get_refusal().is_none());
     let created = commits.filter_map(|stored| stored.operation.body.get_created_account());
-    for account in previous_accounts.values().copied().chain(created) {
+    for mut account in previous_accounts.values().copied().chain(created) {
+        for stored in serial_order.iter().map(|id| &row.history[id]) {
+            if let Body::UpdateAccount { account: id, patch } = &stored.operation.body
+                && (*id, stored.outcome.get_refusal()) == (account.id, None)
+                && reference.has_protocol_6_rules()
+            {
+                let previous = account;
+                account.limits = account.limits.apply_patch(patch);
+                advance_usage(&mut account, Some(&previous), time);
+            }
+        }
         let staged = snapshot.get_mut(&account.id).unwrap();
         staged.balance = account.balance;
-        advance_usage(staged, Some(&account), row.clock.get_time(row.get_block()));
+        advance_usage(staged, Some(&account), time);
     }
     let (mut used, mut counts) = (Amounts::new(), Amounts::new());
     for stored in iter_decided(report).filter(|stored| stored.outcome.get_refusal().is_none()) {
@@ -150,7 +161,7 @@ proptest! {
             let resolved: BTreeMap<_, _> = report.finished.iter().flat_map(|block| block.resolved.clone()).collect();
             let expected = deferred_ids.iter().filter_map(|id| Some((*id, reference.history.get(id)?.outcome)));
             prop_assert_eq!(resolved, expected.collect::<BTreeMap<_, _>>());
-            assert_limits_and_refusals(&previous_accounts, &row, &report, &reference.serial_order);
+            assert_limits_and_refusals(&previous_accounts, &row, &report, &reference);
             row.assert_audit_passes(row.get_block());
         }
         prop_assert!(scenario.blocks.iter().flatten().all(|operation| row.history.contains_key(&operation.id)));

@@ -4,6 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use mergeledger_executor::MAX_AGE;
 use mergeledger_protocol::client::OperationResult;
+use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{RefusalReason::*, *};
 
 use crate::operations::UNREGISTERED_ASSET;
@@ -28,7 +29,8 @@ pub struct Reference {
     shard_count: ShardCount,
     first_netting_block: BlockNumber,
     pub names_debits_first: bool,
-    pub changes_usage_per_update: bool,
+    /// Applies from `first_netting_block` on.
+    pub rules_version: RulesVersion,
     clock: Clock,
     pub block: BlockNumber,
     /// The IDs that the newest block decided. With netting, a serial ledger agrees in this order.
@@ -92,7 +94,7 @@ impl Reference {
             shard_count,
             first_netting_block,
             names_debits_first: true,
-            changes_usage_per_update: true,
+            rules_version: RulesVersion::LATEST,
             clock,
             block,
             serial_order,
@@ -135,8 +137,7 @@ impl Reference {
             let created = operation.body.get_created_account().filter(|_| refusal.is_none());
             previous_accounts.extend(created.map(|account| (account.id, account)));
             if let (Body::UpdateAccount { account: id, .. }, None) = (&operation.body, refusal)
-                && self.changes_usage_per_update
-                && self.block >= self.first_netting_block
+                && self.has_protocol_6_rules()
             {
                 let account = self.accounts.get_mut(id).unwrap();
                 advance_usage(account, previous_accounts.get(id), self.clock.get_time(self.block));
@@ -174,6 +175,10 @@ impl Reference {
             .zip(is_first)
             .map(|(operation, is_first)| self.get_result(operation, is_first))
             .collect()
+    }
+
+    pub fn has_protocol_6_rules(&self) -> bool {
+        self.rules_version >= RulesVersion::PROTOCOL_6 && self.block >= self.first_netting_block
     }
 
     pub fn get_priority(&self, operation: &Operation, age: u8, tier: u32) -> Priority {
