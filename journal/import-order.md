@@ -29,7 +29,13 @@ A profile with read ranges knows neither the balance nor the limits of some acco
 ## The ledger's rules
 The check calls the ledger's own functions for permissions, remainders, expiries, restored allowances and old keys. The limits remain the planner's own, because it needs margins to assign stages, and the executor only decides whole blocks.
 `random_files_get_the_outcomes_of_serial_submission` ties them to the real ledger: it imports 30 random rows of every kind, submits the same rows one at a time to equal accounts, and compares the predictions, outcomes, balances and usage, under five profiles.
-CI runs 60 seeds, and `MERGELEDGER_IMPORT_SEEDS=0..1000` runs others.
+CI runs 60 seeds, and `MERGELEDGER_IMPORT_SEEDS=0..1000` runs others. 1,200 seeds pass.
+
+It found two wrong predictions in reruns. An invalid settlement became a refusal once later rows had used its remainder, which changed the file's total, so the payee and the asset are now checked first.
+And a refusal that the scope hides was predicted as `exceeds_payment`; that prediction now counts as uncertain.
+
+A settlement whose derived ID is [occupied](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md) is found by its key in its parent's list. Read ranges can hide the occupant, so such a profile reads the list of each parent that has a commit.
+The search for other spellings tries only derived IDs.
 
 ## Accounts
 A negative opening balance needs an open overdraft, so no order of create, burn and update keeps other callers out.

@@ -276,3 +276,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `known_bug_export_has_the_ledger_index_of_each_visible_leg`; `account_filter_omits_the_legs_of_other_accounts` | The first is an ordinary test, also of CSV and `--account`. The second expects the leg's index. | Stricter. |
 | `test_import_plan.py`; `any_order_within_stages_gives_the_outcomes_of_file_order` | No longer expected failures. Those of readers-4 require exit code 0, and that of readers-15 also a conflict. The property test adds 1,500 cases with unreadable accounts. | Stricter. |
 | `known_bug_row_with_an_edited_parent_is_found_without_its_results_file` | Renames the file, because `--results /dev/null` no longer hides the edit. | As strict. The former trigger is an ordinary test. |
+| `every_command_needs_exactly_its_actions_and_ranges` | An import no longer needs its accounts in the read ranges (readers-4). | As strict: the test now requires its success without them. |

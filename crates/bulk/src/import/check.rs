@@ -6,12 +6,13 @@ use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_types::{
-    Account, BlockNumber, PaymentId, PaymentSettlements, RefusalReason, SettlementRange,
-    StoredOperation,
+    Account, BlockNumber, PaymentId, PaymentSettlements, RefusalReason, Settlement,
+    SettlementRange, StoredOperation,
 };
 use tokio::task::spawn_blocking;
 
 use super::edited_rows::{check_plain_ids, check_previous_results, check_settlement_logs};
+use super::key_lookup::find_settlements;
 use super::moved_amounts::list_moved_amounts;
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
@@ -190,6 +191,7 @@ async fn read_operations<R: Record>(
     let consistency = Consistency::AtLeast(state.block);
     let range = SettlementRange::from_previous_block(state.block);
     state.parents = read_parents(&client, parent_ids.into_iter(), range, consistency).await?;
+    resolve_collisions(&client, &mut state).await?;
     add_legacy_operations(&client, &mut state).await?;
     let valid_entries = state.entries.iter().filter(|entry| entry.record.is_ok());
     let mut new_entries = Vec::new();
@@ -205,6 +207,40 @@ async fn read_operations<R: Record>(
         operation.take_if(|stored| stored.outcome.get_block() > state.block);
     }
     Ok(state)
+}
+
+/// A settlement gets another ID if its derived one has the record of another parent or key. A scope
+/// can hide that record, so it searches each parent that has a commit.
+async fn resolve_collisions<R: Record>(
+    client: &Client,
+    state: &mut WindowState<R>,
+) -> Result<(), BulkError> {
+    let has_commit = |parent: &&PaymentSettlements| {
+        !client.get_scope().can_read_all()
+            && parent.state.as_ref().is_some_and(|state| state.settlement_count > 0)
+    };
+    let settled_parents = HashSet::from_iter(
+        state.parents.iter().filter(has_commit).map(|it| it.payment.operation.id),
+    );
+    let get_pair = |settlement: &Settlement| (settlement.parent, settlement.key);
+    let candidates = (state.operations.iter_mut().zip(iter_records(&state.entries)))
+        .filter_map(|(stored, record)| {
+            Some((stored, get_pair(record.as_payment()?.get_settlement()?)))
+        })
+        .filter(|(stored, pair)| match stored {
+            Some(stored) => stored.to_view().body.get_settlement().map(get_pair) != Some(*pair),
+            None => settled_parents.contains(&pair.0),
+        });
+    let candidates = Vec::from_iter(candidates);
+    let pairs = candidates.iter().map(|(_, pair)| *pair).collect();
+    let mut records = find_settlements(client, pairs, Consistency::AtLeast(state.block)).await?;
+    // A collision with an earlier record is a conflict.
+    let first_block = client.get_cached_config().find_protocol_6_block();
+    for (stored, pair) in candidates {
+        let conflict = stored.take().filter(|it| it.outcome.get_block() < first_block);
+        *stored = records.remove(&pair).or(conflict);
+    }
+    Ok(())
 }
 
 /// Releases 0.3.0 and 0.4.0 stored a settlement under an ID that does not derive from its key.

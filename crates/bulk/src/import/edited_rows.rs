@@ -11,6 +11,7 @@ use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{OperationId, quote_text, unescape_formula};
 use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
+use super::key_lookup::find_settlements;
 use super::results::{list_results_paths, open_results};
 use super::settlement_log::{LogRow, read_log};
 use super::{Entry, ImportOptions, Record};
@@ -88,13 +89,13 @@ pub(super) async fn check_settlement_logs<R: Record>(
                 if let Some((row, count @ 2..)) = attempts.remove(&settlement_id) {
                     attempts.insert(settlement_id, (row, count - 1));
                 }
-                candidates.push((settlement_id, row));
+                candidates.push(row);
                 if candidates.len() == MAX_CANDIDATE_COUNT {
                     check_log_rows(client, std::mem::take(&mut candidates)).await?;
                 }
             }
         }
-        pending_rows.extend(attempts.into_iter().map(|(id, (row, _))| (id, row)));
+        pending_rows.extend(attempts.into_values().map(|(row, _)| row));
     }
     check_log_rows(client, candidates).await?;
     check_log_rows(client, pending_rows).await?;
@@ -105,13 +106,12 @@ pub(super) async fn check_settlement_logs<R: Record>(
 
 /// Only the ledger's record shows a commit, because the row may be unsent, or sent to another ledger.
 /// A pending row without an outcome may commit at any time, because a key cannot be cancelled.
-async fn check_log_rows(client: &Client, rows: Vec<(PaymentId, LogRow)>) -> Result<(), BulkError> {
-    if rows.is_empty() {
-        return Ok(());
-    }
-    let ids = Vec::from_iter(rows.iter().map(|(id, _)| *id));
-    let operations = client.find_payments(&ids, Consistency::Current).await?;
-    for ((_, row), stored) in rows.iter().zip(operations) {
+async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkError> {
+    let parse_pair = |row: &LogRow| row.parent.parse().ok().zip(derive_ledger_key(client, &row.id));
+    let pairs = rows.iter().filter_map(parse_pair).collect();
+    let records = find_settlements(client, pairs, Consistency::Current).await?;
+    for row in &rows {
+        let stored = parse_pair(row).and_then(|pair| records.get(&pair));
         if stored.is_none() && row.is_pending {
             let message = format!(
                 "an earlier run may have sent the id {} from this line with another kind or \
@@ -124,7 +124,6 @@ async fn check_log_rows(client: &Client, rows: Vec<(PaymentId, LogRow)>) -> Resu
         if let Some(stored) = stored
             && let Body::Settlement(settlement) = &stored.operation.body
             && stored.outcome.get_refusal().is_none()
-            && Some(settlement.key) == derive_ledger_key(client, &row.id)
         {
             return Err(create_edit_error(row.line, &row.id, settlement));
         }

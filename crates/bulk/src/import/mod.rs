@@ -10,6 +10,7 @@ mod check;
 mod edited_rows;
 mod entry;
 mod input_file;
+mod key_lookup;
 mod moved_amounts;
 mod payments;
 mod plan;

@@ -11,7 +11,7 @@ use mergeledger_client::SubmitResult;
 use serde::{Deserialize, Serialize};
 
 use super::results::list_results_paths;
-use super::{Entry, ImportOptions, InputFile, Record};
+use super::{Entry, ImportOptions, InputFile, PaymentRecord, Record};
 use crate::BulkError;
 
 /// One line of JSON. It states nothing about the outcome.
@@ -19,6 +19,8 @@ use crate::BulkError;
 pub(super) struct LogRow {
     pub line: u64,
     pub id: String,
+    /// Ledger-wide.
+    pub parent: String,
     pub settlement_id: String,
     /// The row is about to be submitted. A later log row without this flag ends that attempt.
     pub is_pending: bool,
@@ -73,9 +75,11 @@ fn append_rows<'a, R: Record>(
 ) -> Result<(), BulkError> {
     let mut text = String::new();
     for entry in entries.filter(|_| !options.is_dry_run) {
-        let id = entry.get_payment().expect("the entry is a settlement").get_operation_id();
-        let (line, settlement_id) = (entry.lines[0], id.to_string());
-        let row = LogRow { line, id: entry.id.clone(), settlement_id, is_pending };
+        let settlement = entry.get_payment().and_then(PaymentRecord::get_settlement);
+        let settlement = settlement.expect("the entry is a settlement");
+        let (line, parent) = (entry.lines[0], settlement.parent.to_string());
+        let settlement_id = settlement.derive_id().to_string();
+        let row = LogRow { line, id: entry.id.clone(), parent, settlement_id, is_pending };
         text += &serde_json::to_string(&row).expect("a row has only strings and integers");
         text.push('\n');
     }

@@ -311,11 +311,7 @@ fn list_command_cases(number: u64) -> Vec<(String, &'static [Action], &'static [
         ("payment cancel unused", &[Cancel], &[]),
         ("account create 7NUMBER --asset 1", &[CreateAccount], &[Debit]),
         ("account update 1 --debit-cap-per-block 99999", &[UpdateAccount], &[Debit]),
-        (
-            "import payments NUMBER.csv --expected-total 1",
-            &[Transfer, Read],
-            &[Debit, Credit, Range::Read],
-        ),
+        ("import payments NUMBER.csv --expected-total 1", &[Transfer, Read], &[Debit, Credit]),
         ("asset create --id 7NUMBER --code ANUMBER --scale 2", &[Admin], &[]),
         ("token create --name new-NUMBER --role read", &[Admin], &[]),
         ("certificate issue --name new-NUMBER --role read", &[Admin], &[]),

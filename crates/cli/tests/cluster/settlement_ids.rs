@@ -72,6 +72,26 @@ fn key_from_an_inverted_hash_occupies_no_settlement_of_another_namespace() {
 }
 
 #[test]
+fn import_finds_a_settlement_whose_derived_id_is_occupied() {
+    let (cluster, _) = start_cluster("");
+    let tenants @ [_, other] = &create_tenants(&cluster);
+    commit_parents(tenants);
+    refund_payment(other, FOREIGN_PARENT, COLLIDING_KEYS[1]);
+    for (name, accounts) in [("wide", "all"), ("narrow", "1-2")] {
+        let options = format!("--role pay --namespace shop --read-accounts {accounts}");
+        cluster.run_json(&format!("certificate issue --name {name} {options}"));
+    }
+    let row = format!("{},refund,,1,order-1", COLLIDING_KEYS[0]);
+    cluster.write_file("p.csv", format!("id,kind,amount,asset,settled_payment_id\n{row}\n"));
+    let import = "import payments p.csv --expected-total 0";
+    assert_eq!(cluster.run_json(&format!("--profile wide.toml {import}"))["committed"], 1);
+    for name in ["wide", "narrow"] {
+        let report = cluster.run_json(&format!("--profile {name}.toml {import} --dry-run"));
+        assert_eq!(report["replayed"], 1, "{report}");
+    }
+}
+
+#[test]
 fn concurrent_settlements_with_one_derived_id_both_commit() {
     let (cluster, _) = start_cluster("");
     let tenants @ [shop, other] = &create_tenants(&cluster);

@@ -27,7 +27,7 @@ pub(crate) use intake::{ColdJobUsage, Intake};
 pub use legacy_read::LegacyRead;
 pub(crate) use legacy_read::LegacySource;
 pub(crate) use load_meter::LoadMeter;
-pub(crate) use parent_search::{ParentSource, may_have_legacy_settlements};
+pub(crate) use parent_search::ParentSource;
 pub(crate) use replies::{AgreedDecisions, Replies, accept_all_decisions};
 pub(crate) use schedule::{Flush, FlushSchedule};
 pub(crate) use sibling_decisions::{SiblingDecisions, send_decisions};

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_storage::{Lookup, LookupTarget, ShardStore, StorageError};
 use mergeledger_types::{
-    Actors, BlockNumber, Body, FamilyRecords, OperationTable, ParentState, PaymentId, Refusal,
-    RefusalReason, Scope, Settlement, StoredOperation,
+    Actors, BlockNumber, FamilyRecords, OperationTable, ParentState, PaymentId, Refusal,
+    RefusalReason, Scope, Settlement,
 };
 
 use super::id_check::LookupScope;
@@ -94,7 +94,7 @@ impl ParentSearch<'_> {
                     let end_block = self.source.legacy_end_block;
                     if records
                         .find_record(*parent)
-                        .is_some_and(|it| may_have_legacy_settlements(it, end_block))
+                        .is_some_and(|it| it.may_have_legacy_settlements(end_block))
                     {
                         legacy_indices.push(index);
                     }
@@ -129,13 +129,4 @@ impl ParentSearch<'_> {
         }
         Ok(settled_state.or(ParentState::from_record(parent)?))
     }
-}
-
-pub(crate) fn may_have_legacy_settlements(
-    record: &StoredOperation,
-    legacy_end_block: BlockNumber,
-) -> bool {
-    matches!(record.operation.body, Body::Transfer { .. })
-        && record.outcome.get_refusal().is_none()
-        && record.is_legacy(legacy_end_block)
 }

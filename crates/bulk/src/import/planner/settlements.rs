@@ -161,6 +161,20 @@ impl Planner {
         }
     }
 
+    /// Checks the row's `asset` and payee without the legs that it would move.
+    fn check_named_values(
+        &self,
+        state: &ParentState,
+        action: &SettlementAction,
+        asset: AssetId,
+    ) -> Option<Refusal> {
+        if state.legs.iter().all(|leg| leg.asset != asset) {
+            return Some(Refusal { reason: RefusalReason::AssetMismatch, account: None });
+        }
+        let &SettlementAction::Capture { to: Some(to), .. } = action else { return None };
+        self.check_account(self.collect_readable_deltas(&Body::create_mint(to, 1, asset)).first()?)
+    }
+
     /// `asset` is the row's, which must be that of the settlement's first leg.
     pub fn plan_settlement(&mut self, settlement: &Settlement, asset: AssetId) -> Prediction {
         let Some(parent) = self.parents.get(&settlement.parent) else {
@@ -168,6 +182,14 @@ impl Planner {
         };
         let (action, end_stage) = (&settlement.action, parent.end_stage);
         let result = self.plan_legs(parent, settlement);
+        // An invalid row must stay invalid once later rows have used the remainder, or a rerun would
+        // have another total.
+        if let (Err(reason), Some(state)) = (&result, &parent.state)
+            && !reason.is_invalid_request()
+            && let Some(Refusal { reason, account }) = self.check_named_values(state, action, asset)
+        {
+            return predict_refusal(0, reason, account);
+        }
         let has_uncertain_amount = match (&result, parent.uncertainty) {
             (Ok(legs), _) if legs[0].asset != asset => {
                 return predict_refusal(0, RefusalReason::AssetMismatch, None);

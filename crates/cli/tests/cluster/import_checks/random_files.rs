@@ -281,9 +281,7 @@ async fn submit_row(client: &Client, row: &Row) -> Status {
     let Some(refusal) = refusal else { return Status::Committed };
     match refusal.reason {
         RefusalReason::AccountNotPermitted => Status::Forbidden,
-        reason if !reason.leaves_id_unused() && has_readable_mistake(client, row) => {
-            Status::Invalid
-        }
+        _ if has_readable_mistake(client, row) => Status::Invalid,
         reason if reason.is_invalid_request() => Status::Invalid,
         RefusalReason::PaymentNotSettleable => Status::Invalid,
         reason => Status::Refused(reason.as_str()),
@@ -392,7 +390,6 @@ fn check_seed(
     }
     check_results(&rows, "--expected-total TOTAL");
     // The check of a rerun has the stored outcomes.
-    rows.retain(|row| row.1 != Status::Invalid);
     check_results(&rows, "--dry-run");
 
     let read_funds = |ids| {

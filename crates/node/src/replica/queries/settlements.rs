@@ -7,7 +7,6 @@ use mergeledger_types::{
 };
 
 use super::partial_lookup::PartialLookup;
-use crate::ingest::may_have_legacy_settlements;
 
 /// Returns the searches for `range`. One more settlement than its limit shows whether the list goes on.
 pub(super) fn list_targets(range: SettlementRange, scope: Option<&Scope>) -> Vec<LookupTarget<'_>> {
@@ -34,7 +33,7 @@ pub(super) fn read_settlements(
             },
             settlements: lookup.iter_hits(2, id).cloned().collect(),
             next_cursor: None,
-            needs_legacy_state: may_have_legacy_settlements(payment, legacy_end_block),
+            needs_legacy_state: payment.may_have_legacy_settlements(legacy_end_block),
         };
         list.limit_settlements(limit);
         Ok(Some(list))
