@@ -1,6 +1,6 @@
 # heads-5: `backup verify` passes below a reported block
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `heads`, a model, in the fix of [seals-8](bug-seals-8-verify-accepts-missing-tail-or-point.md).
 
@@ -13,6 +13,6 @@ Status: partly fixed
 
 **Cost.** One more field in a node's status, and one more read per verification.
 
-**What remains.** `backup list` omits a lineage without a restore point.
+`backup list` also omitted a lineage without a restore point. It now names it, and `test_backup_list_names_a_lineage_without_a_restore_point` checks that.
 
 **Tests.** `test_verification_rejects_an_outdated_copy_that_the_leader_has_audited` and `verification_without_a_lineage_fails_if_a_successor_has_lost_its_points`.

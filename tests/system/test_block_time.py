@@ -7,6 +7,8 @@ import pytest
 
 from harness.checks import check_promise, poll_until, require_condition, wait_until
 from harness.clocks import DAY_SECONDS, WallClock, fetch_block_time, parse_time
+from harness.indexers import Indexer, wait_for_index
+from harness.operations import build_hold, build_mint
 from harness.small_ledger import start_archived_ledger, start_small_ledger
 
 
@@ -86,7 +88,6 @@ def test_backup_has_the_real_time_after_a_corrected_clock_jump():
     check_promise(lead_seconds < 120, f"the last backup's time is {lead_seconds:.0f} s ahead")
 
 
-@pytest.mark.known_bug("clocks-6")
 @pytest.mark.resources(seconds=20, core_count=1, memory_gib=0.5)
 def test_archive_lag_grows_while_block_time_is_stalled():
     clock = WallClock("node")
@@ -102,3 +103,38 @@ def test_archive_lag_grows_while_block_time_is_stalled():
 
     message = "archive_lag_seconds is below 6 after an outage of 12 s"
     check_promise(poll_until(has_archive_lag, 12), message)
+
+
+@pytest.mark.resources(seconds=30, core_count=1, memory_gib=0.5)
+def test_idle_cluster_with_early_cuts_releases_a_hold_between_two_timer_cuts():
+    """recovery-2. The release takes 1 s, or 18 s if it waits for the cuts at multiples of 10 s."""
+    cluster = start_small_ledger({1: 100}, block_interval="10s", min_block_interval="5ms")
+    time.sleep(10.5 - time.time() % 10)
+    cluster.commit_operations([build_hold(1, 1, id="hold", expires_in_seconds=1)])
+    expiry_time = parse_time(cluster.fetch_json("/v1/payments/hold")["expires_at"])
+
+    def is_expired():
+        return cluster.fetch_json("/v1/payments/hold")["state"] == "expired"
+
+    wait_until(is_expired, 60, "the release")
+    delay = time.time() - expiry_time
+    check_promise(delay < 10, f"the hold was released {delay:.1f} s after its expiry")
+
+
+@pytest.mark.resources(seconds=5, core_count=1, memory_gib=0.5)
+def test_entries_of_a_reversed_period_of_a_time_and_a_block_are_rejected():
+    """readers-10"""
+    cluster = start_small_ledger({1: 0})
+    Indexer(cluster)
+    for _ in range(3):
+        cluster.commit_operations([build_mint(1, 100)])
+    wait_for_index(cluster)
+    third, second, first = cluster.fetch_json("/v1/accounts/1/entries")["entries"]
+    for query, expected_status in [
+        (f"from_time={third['timestamp']}&to_block={first['block']}", 400),
+        (f"from_block={third['block']}&to_time={second['timestamp']}", 400),
+        (f"from_time={second['timestamp']}&to_block={first['block']}", 200),
+        (f"from_block={second['block']}&to_time={second['timestamp']}", 200),
+    ]:
+        status, reply = cluster.send_request(f"/v1/accounts/1/entries?{query}")
+        check_promise(status == expected_status, f"{query} gives {status} {reply}")

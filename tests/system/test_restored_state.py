@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import time
 from functools import partial
 
@@ -24,7 +25,6 @@ from test_backup import accept_loss, start_restored_cluster
 NODE_OPTIONS = ["--nodes", 1, "--workers", 1]
 
 
-@pytest.mark.known_bug("seals-4")
 @pytest.mark.resources(seconds=15, core_count=1)
 def test_restore_of_a_block_before_a_clock_jump_has_that_block_time():
     clock = WallClock("node")
@@ -34,6 +34,7 @@ def test_restore_of_a_block_before_a_clock_jump_has_that_block_time():
     clock.set_offset(40 * DAY_SECONDS)
     wait_until(lambda: fetch_block_time(origin) > time.time() + DAY_SECONDS, 30, "the clock jump")
     clock.set_offset(0)
+    origin.run_command("asset", "create", "--id", 9, "--code", "LATE", "--scale", 2)
     origin.run_command("backup", "seal")
     origin.kill_nodes(1)
     restored = start_restored_cluster(archive, *NODE_OPTIONS, "--to-block", block)
@@ -41,6 +42,23 @@ def test_restore_of_a_block_before_a_clock_jump_has_that_block_time():
     state = restored.fetch_json("/v1/payments/hold")["state"]
     message = f"block time is {lead_days} days ahead, and the hold is {state}"
     check_promise((lead_days, state) == (0, "open"), message)
+    assets = restored.run_json_command("asset", "list")["assets"]
+    check_promise([asset["id"] for asset in assets] == [1], f"the assets are {assets}")
+
+
+def test_backup_list_names_a_lineage_without_a_restore_point():
+    """heads-5"""
+    origin, archive = start_archived_ledger({1: 100})
+    lineage = origin.run_json_command("backup", "seal")["lineage"]
+    origin.kill_nodes(1)
+    arguments = ["backup", "list", "--archive", archive]
+    listing = origin.run_json_command(*arguments)
+    check_promise(listing["lineages_without_restore_point"] == [], f"{listing}")
+    shutil.rmtree(archive / lineage / "backup" / "points")
+    listing = origin.run_json_command(*arguments)
+    check_promise(listing["lineages_without_restore_point"] == [lineage], f"{listing}")
+    result = origin.run_command(*arguments)
+    check_promise(f"{lineage} has no restore point" in result.stdout, format_result(result))
 
 
 def restore_deployment(name, archive, *options):
@@ -58,7 +76,6 @@ def restore_deployment(name, archive, *options):
     return cluster
 
 
-@pytest.mark.known_bug("seals-5")
 @pytest.mark.resources(seconds=15, core_count=1)
 def test_second_restore_reports_the_blocks_of_the_first_as_lost():
     origin, archive = start_archived_ledger({1: 100})
@@ -95,7 +112,6 @@ def list_ids_by_shard():
     return [[json.loads(line)["id"] for line in output.splitlines()] for output in outputs]
 
 
-@pytest.mark.known_bug("clocks-8")
 @pytest.mark.resources(seconds=30, core_count=2)
 def test_period_that_starts_after_lost_blocks_closes():
     ids = list_ids_by_shard()

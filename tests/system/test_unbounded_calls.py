@@ -119,7 +119,6 @@ def test_close_account_recipe_ends_beside_a_floor_or_a_ceiling():
     check_promise(actual == expected, f"expected {expected}, got {actual}")
 
 
-@pytest.mark.known_bug("recovery-2")
 def test_expiring_hold_causes_no_early_cuts_in_an_idle_cluster():
     cluster = start_small_ledger({7: 100}, block_interval="5s", min_block_interval="5ms")
     (result,) = cluster.commit_operations([build_hold(7, 1, expires_in_seconds=9)])

@@ -17,7 +17,7 @@ pub struct Backup {
 }
 
 /// Includes the lineages that have no restore point.
-pub(crate) fn list_lineages(archive: &Archive) -> anyhow::Result<Vec<Lineage>> {
+pub fn list_lineages(archive: &Archive) -> anyhow::Result<Vec<Lineage>> {
     Ok(archive.list_directories("")?.iter().filter_map(|name| name.parse().ok()).collect())
 }
 

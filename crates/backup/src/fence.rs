@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use mergeledger_archive::Archive;
-use mergeledger_protocol::archive::Seal;
-use mergeledger_protocol::{backup::RestoreRequest, extensible};
+use mergeledger_protocol::archive::{Seal, SuccessorStart};
+use mergeledger_protocol::{backup::Origin, backup::RestoreRequest, extensible};
 use mergeledger_storage::Heads;
 use mergeledger_types::{BlockNumber, ClusterId, Lineage};
 
 use crate::catalog::list_lineages;
+use crate::origin::read_unix_micros;
 use crate::plan::{Plan, RestoreTarget};
 
 /// A running cluster writes a head per second.
@@ -131,10 +132,13 @@ impl HeadWatch {
     /// Call it once the restored data is verified, and [`Self::check_heads`] has returned true.
     ///
     /// A sealed lineage gets a further seal, so that only one of two concurrent restores succeeds.
-    pub fn write_seals(&self, lineage: Lineage, seal: Seal) -> anyhow::Result<()> {
-        for (lineage, observation) in self.iter_related(lineage) {
+    pub fn write_seals(&self, origin: Origin, cluster_id: ClusterId) -> anyhow::Result<()> {
+        let seal = Seal::Restored { block: origin.restored_block, cluster_id };
+        let start =
+            SuccessorStart { base_block: origin.base_block, unix_micros: read_unix_micros() };
+        for (lineage, observation) in self.iter_related(origin.lineage) {
             let is_written = Heads { archive: &self.archive, lineage }
-                .create_seal(observation.head_number, seal)
+                .create_seal_with_successor(observation.head_number, seal, Some(start))
                 .with_context(|| {
                     format!("cannot seal lineage {lineage}; only --rehearsal needs no write access")
                 })?;

@@ -13,6 +13,7 @@ mod history;
 mod loss;
 mod objects;
 mod offline;
+mod origin;
 mod parallel;
 mod plan;
 mod repairs;
@@ -23,7 +24,7 @@ mod tails;
 mod uploader;
 mod verification;
 
-pub use catalog::{Backup, list_backups};
+pub use catalog::{Backup, list_backups, list_lineages};
 pub use fence::{HeadWatch, verify_seals};
 pub use loss::UnacceptedLoss;
 pub use objects::{PointName, RestorePoint};

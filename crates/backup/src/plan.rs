@@ -1,7 +1,6 @@
 //! Decides once what all nodes of a new cluster restore, so that their replicas are equal.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
 use mergeledger_archive::{Archive, ArchiveUrl};
@@ -9,7 +8,6 @@ use mergeledger_protocol::archive::{
     ArchivePosition, ArchiveState, CheckpointId, InheritedHistory, ShardArchive, ShardBlocks,
 };
 use mergeledger_protocol::backup::{Origin, OriginDetails, RestoreRequest};
-use mergeledger_protocol::early_cuts::{SHORTEST_BLOCK_INTERVAL, count_intervals};
 use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, ClusterId, Lineage, ShardId};
 use serde::{Deserialize, Serialize};
@@ -19,17 +17,12 @@ use crate::catalog::{list_execution_periods, list_gaps};
 use crate::checkpoints::ConfirmedCheckpoints;
 use crate::history::ShardHistory;
 use crate::objects::{BackupObjects, RestorePoint};
+use crate::origin::{compute_base_block, find_restored_time, list_restored_assets};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 use crate::repairs::{describe_needed_loss, find_needed_loss};
 use crate::source::RestoreSource;
 use crate::supply::SupplyPlan;
 use crate::tails::Tails;
-
-/// How far this machine's clock may be behind that of the old cluster.
-const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
-
-/// Rounding makes a repeated restore choose the same base, so that nodes keep a complete one.
-pub(crate) const BASE_BLOCK_MULTIPLE: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreTarget {
@@ -179,23 +172,22 @@ pub fn plan_restore(
         earlier_periods: list_execution_periods(point, points, restored_block),
         supply_differences: Vec::new(),
     };
+    let timestamp_micros = find_restored_time(source, &plan)?;
     let plan = extensible::encode(&plan);
 
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let base_blocks = points.iter().map(|point| compute_base_block(point, now));
-    let base_block = base_blocks.max().expect("a point is selected");
+    let base_block = compute_base_block(source)?;
     let origin = Origin {
         lineage: point.lineage,
         restored_block,
         base_block,
-        timestamp_micros: point.last_cut_micros,
+        timestamp_micros,
         inherits_history,
         plan_hash: xxh3_64(&extensible::encode(&(&plan, restored_block, base_block))),
     };
     Ok(RestoreRequest {
         origin,
         origin_details: Some(origin_details),
-        assets: point.assets.clone(),
+        assets: list_restored_assets(source),
         audit_log: point.audit_log.clone(),
         archive: archive_state,
         plan: plan.into(),
@@ -222,13 +214,4 @@ fn create_archive_state(point: &RestorePoint, forks: &[ArchivePosition]) -> Arch
     inherited.push(InheritedHistory { id: point.id, last_blocks });
     let shards = forks.iter().map(|&recorded| ShardArchive { recorded, proposed: None }).collect();
     ArchiveState { shards, inherited, ..ArchiveState::default() }
-}
-
-/// Returns a block that the ledger of `point` cannot have reached, even if it ran until `now`.
-fn compute_base_block(point: &RestorePoint, now: Duration) -> BlockNumber {
-    let duration =
-        now.saturating_sub(Duration::from_micros(point.get_cut_time_micros())) + CLOCK_MARGIN;
-    // The ledger may have permitted early cuts after `point` was written.
-    let block_count = count_intervals(duration, SHORTEST_BLOCK_INTERVAL);
-    BlockNumber((point.last_cut_block.0 + block_count).next_multiple_of(BASE_BLOCK_MULTIPLE))
 }

@@ -30,6 +30,8 @@ pub struct RestoreSource {
     pub(crate) points: Vec<RestorePoint>,
     /// The last block to restore.
     pub block: BlockNumber,
+    /// The operator has named `block`.
+    pub(crate) is_chosen_block: bool,
     /// The declared losses through `block`. With any, a restore must inherit the history.
     pub losses: Vec<ShardBlocks>,
     /// The unusable tails without which the default target would be a later block.
@@ -91,7 +93,8 @@ impl RestoreSource {
             end.point.earlier_periods = list_earlier_periods(&end.point, &points);
             let source = Self::new(&archive, &end.point, block.min(end.block))?;
             let tail_errors = if target.block.is_none() { end.errors } else { Vec::new() };
-            sources.push(Self { points: points.clone(), tail_errors, ..source });
+            let is_chosen_block = target.block.is_some();
+            sources.push(Self { points: points.clone(), is_chosen_block, tail_errors, ..source });
         }
         sources.sort_by_key(|source| (Reverse(source.block), !source.losses.is_empty()));
         Ok(sources)
@@ -109,6 +112,7 @@ impl RestoreSource {
             point: point.clone(),
             points: Vec::new(),
             block,
+            is_chosen_block: false,
             losses,
             tail_errors: Vec::new(),
         })

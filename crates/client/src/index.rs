@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use self::merge::merge_pages;
 use self::router::IndexRouter;
-use crate::{Client, ClientError, Consistency};
+use crate::{Client, ClientError, Consistency, Rejection};
 
 /// The current block precedes the present, so a period that ends now needs up to this many more.
 const CLOSING_WAIT_BLOCK_COUNT: u64 = 2;
@@ -143,7 +143,52 @@ impl IndexClient {
         let (block, pages) = self.send_query(query, period, min_block, extract_page).await?;
         let (rows, next_cursor) =
             merge_pages(pages, page, |row| row.position).map_err(IndexRejection::BlocksLost)?;
+        if rows.is_empty() && page.cursor.is_none() {
+            self.check_mixed_period(account, period, block).await?;
+        }
         Ok(IndexPage { rows, next_cursor, block })
+    }
+
+    /// Fails if one bound of `period` is a time and the other a block, and an operation through
+    /// `indexed_block` is both after the end and before the start.
+    async fn check_mixed_period(
+        &self,
+        account: AccountId,
+        period: Period,
+        indexed_block: BlockNumber,
+    ) -> Result<(), IndexError> {
+        let min_block = Some(self.client.find_unskipped_block(indexed_block));
+        let find_block_before = async |time| {
+            let period = Period { end_time: Some(time), ..Period::default() };
+            Ok::<_, IndexError>(self.sum_entries(account, period, min_block).await?.block)
+        };
+        let find_excluded_block = async || {
+            if let (Some(start_time), Some(last_block)) = (period.start_time, period.last_block) {
+                let block = find_block_before(start_time).await?;
+                if block > last_block {
+                    return Ok(Some(block));
+                }
+            }
+            let (Some(first_block), Some(end_time)) = (period.first_block, period.end_time) else {
+                return Ok(None);
+            };
+            let later_block = find_block_before(end_time).await? + 1;
+            let earlier_block = first_block.saturating_sub(1).min(indexed_block);
+            let feed = self.client.export_payments(later_block, Some(earlier_block));
+            Ok(feed.with_read_ahead(1).next_blocks().await?.map(|blocks| blocks[0].block))
+        };
+        match find_excluded_block().await {
+            Ok(Some(block)) => Err(IndexError::ReversedPeriod(format!(
+                "block {block} is after its end, and before its start"
+            ))),
+            // Those blocks' times are unknown.
+            Ok(None)
+            | Err(IndexError::Rejected(IndexRejection::BlocksLost(_)))
+            | Err(IndexError::Client(ClientError::Rejected(
+                Rejection::BlocksLost(_) | Rejection::Forbidden(_),
+            ))) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the balance at the end of `period`, or of the index if `period` has no end.

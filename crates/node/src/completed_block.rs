@@ -6,11 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use mergeledger_executor::{BlockStatistics, Outbox};
 use mergeledger_protocol::client::OperationResult;
+use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::decisions::{EncodedExceptions, EntryDecisions};
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::peer::EntryId;
 use mergeledger_types::{BlockNumber, Outcome, PaymentId};
+
+/// How long a due hold may wait for a block that needs no expiry trigger.
+pub(crate) const TOLERATED_EXPIRY_DELAY: Duration = Duration::from_secs(1);
 
 /// An operation's index, and its result other than a plain commit.
 type Exception = (u32, OperationResult);
@@ -41,10 +45,13 @@ pub(crate) struct CompletedBlock {
 impl CompletedBlock {
     /// Returns whether the shard needs an expiry trigger. That takes effect two blocks later, so long
     /// blocks need it before a hold is due. With short ones, a shard that executes settlements in
-    /// every block needs none.
-    pub fn is_expiry_near(&self, block_interval: Duration) -> bool {
-        const TOLERATED_DELAY: Duration = Duration::from_secs(1);
-        let lead_time = (2 * block_interval).saturating_sub(TOLERATED_DELAY);
+    /// every block needs none. With early cuts, a trigger causes its own block at once, which would
+    /// release nothing before the expiry, and request the next trigger.
+    pub fn is_expiry_near(&self, config: &ClusterConfig) -> bool {
+        let lead_time = match config.find_early_cut_interval() {
+            Some(_) => Duration::ZERO,
+            None => (2 * config.block_interval).saturating_sub(TOLERATED_EXPIRY_DELAY),
+        };
         self.expiry_delay.is_some_and(|delay| delay <= lead_time)
     }
 }

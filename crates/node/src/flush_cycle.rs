@@ -1,8 +1,6 @@
 //! The steps from accepted batches to a report for the next cut: the flush, which starts the ID
 //! check, the append to the streams, and the report. [`FlushSchedule`] says when each is due.
 
-use std::time::Duration;
-
 use mergeledger_protocol::flow::{ClusterLoad, LoadReport};
 use mergeledger_sequencer::Sequencer;
 
@@ -32,7 +30,7 @@ pub(crate) fn flush_due_batches(
         record_admission_progress(requests, replicas, context);
         let inputs = PeriodInputs {
             cluster_load,
-            block_time: Duration::from_micros(context.feed.find_block_time_micros().unwrap_or(0)),
+            block_time: context.feed.block_clock.get_shared_time(),
             has_append_window: context.outgoing.links.append_window.is_active(context.now),
             memory_ratio: context.history_backlog.get_admission_ratio(),
         };

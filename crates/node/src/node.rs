@@ -656,7 +656,10 @@ impl Node {
             context.log.get_written_bytes(),
         );
         update_block_throttle(&self.replicas, context);
-        self.replicas.iter_mut().for_each(|replica| replica.handle_tick(context));
+        for replica in self.replicas.iter_mut() {
+            replica.handle_tick(context);
+            self.requests.has_unreported_batches |= replica.take_due_expiry_flush(context);
+        }
         if let Err(error) = advance_actor_migration(&self.replicas, &*self.disk, context) {
             context.stop_node(error);
         }

@@ -8,7 +8,7 @@ use mergeledger_protocol::archive::ArchiveState;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_protocol::cut::Cut;
 use mergeledger_protocol::digest::ShardDigest;
-use mergeledger_protocol::early_cuts::EarlyBlockCounter;
+use mergeledger_protocol::early_cuts::{BlockClock, EarlyBlockCounter};
 use mergeledger_protocol::routes::Routes;
 
 use mergeledger_protocol::timing::Timing;
@@ -36,6 +36,7 @@ pub(crate) struct SequencerView {
     /// With their arrival times.
     cuts: BTreeMap<BlockNumber, (Arc<Cut>, MonotonicTime)>,
     idle_blocks: BTreeSet<BlockNumber>,
+    pub block_clock: BlockClock,
     pub early_blocks: EarlyBlockCounter,
     /// `None` until the sequencer has registered this process.
     last_cut_time: Option<MonotonicTime>,
@@ -59,6 +60,7 @@ impl SequencerView {
             omitted_block: BlockNumber(0),
             cuts: BTreeMap::new(),
             idle_blocks: BTreeSet::new(),
+            block_clock: BlockClock::default(),
             early_blocks: EarlyBlockCounter::default(),
             last_cut_time: None,
             burst_times: [None; 2],
@@ -93,7 +95,8 @@ impl SequencerView {
         self.cuts.extend(update.cuts.iter().map(|cut| (cut.block, (Arc::clone(cut), now))));
         self.cuts = self.cuts.split_off(&self.watermark.saturating_sub(slack));
         for cut in &update.cuts {
-            self.early_blocks.record_block(&self.config, cut.block, cut.timestamp_micros);
+            let time_micros = self.block_clock.record_cut(now, cut.block, cut.timestamp_micros);
+            self.early_blocks.record_block(&self.config, cut.block, time_micros);
         }
         self.idle_blocks.extend(&update.idle_blocks);
         self.idle_blocks.retain(|block| self.cuts.contains_key(block));

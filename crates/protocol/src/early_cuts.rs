@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{BlockNumber, MonotonicTime};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ClusterConfig;
@@ -96,6 +96,47 @@ impl ClusterConfig {
 /// Rounds up, so the result is at least 1 for a non-zero `duration`.
 pub fn count_intervals(duration: Duration, interval: Duration) -> u64 {
     duration.as_micros().div_ceil(interval.as_micros().max(1)) as u64
+}
+
+/// Measures the time between cuts. It follows block time, which a cut's delivery does not delay. After
+/// the clocks were set back, block time *stalls*: it gains 1 µs per block. The monotonic clock then counts.
+#[derive(Clone, Debug, Default)]
+pub struct BlockClock {
+    /// The newest block, its block time, and when it was recorded.
+    last: Option<(BlockNumber, u64, MonotonicTime)>,
+    current_stall: Duration,
+    earlier_stalls: Duration,
+}
+
+impl BlockClock {
+    /// Returns the time of the newest cut in microseconds. It never decreases.
+    pub fn record_cut(
+        &mut self,
+        now: MonotonicTime,
+        block: BlockNumber,
+        timestamp_micros: u64,
+    ) -> u64 {
+        let (last_block, last_micros, last_time) =
+            *self.last.get_or_insert((block, timestamp_micros, now));
+        if block > last_block {
+            self.last = Some((block, timestamp_micros, now));
+            if timestamp_micros.saturating_sub(last_micros) <= block.0 - last_block.0 {
+                self.current_stall += now - last_time;
+            } else {
+                self.earlier_stalls += std::mem::take(&mut self.current_stall);
+            }
+        }
+        (self.get_shared_time() + self.earlier_stalls).as_micros() as u64
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        !self.current_stall.is_zero()
+    }
+
+    /// Returns the newest block time plus the current stall. Outside a stall, all nodes agree on it.
+    pub fn get_shared_time(&self) -> Duration {
+        Duration::from_micros(self.last.map_or(0, |(_, micros, _)| micros)) + self.current_stall
+    }
 }
 
 /// Counts the recent blocks beyond one per window, to convert between durations and block counts.
@@ -191,6 +232,28 @@ mod tests {
             let result = config.validate_min_block_interval(Duration::from_millis(millis));
             assert!(result.unwrap_err().contains("between 5ms and the block_interval 200ms"));
         }
+    }
+
+    /// clocks-6
+    #[test]
+    fn block_clock_counts_monotonic_time_only_while_block_time_stalls() {
+        let mut clock = BlockClock::default();
+        // The arrival time, the block, its block time, and the expected result.
+        for (now_micros, block, timestamp_micros, expected_micros) in [
+            (0, 1, 1000, 1000),
+            (900, 2, 1100, 1100),
+            (1000, 4, 1102, 1202),
+            (1050, 3, 1101, 1202),
+            (1100, 5, 1103, 1303),
+            (9000, 6, 1200, 1400),
+        ] {
+            let now = MonotonicTime(Duration::from_micros(now_micros));
+            assert_eq!(
+                clock.record_cut(now, BlockNumber(block), timestamp_micros),
+                expected_micros
+            );
+        }
+        assert_eq!(clock.get_shared_time(), Duration::from_micros(1200));
     }
 
     #[test]

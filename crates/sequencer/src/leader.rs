@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
 use mergeledger_protocol::config::AdminCommand;
+use mergeledger_protocol::early_cuts::BlockClock;
 use mergeledger_protocol::flow::ClusterLoad;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_protocol::status::PendingMoves;
@@ -50,6 +51,7 @@ pub(crate) struct Leader {
     cuts: CutScheduler,
     /// The cap window of the last cut.
     cap_window: Option<u64>,
+    block_clock: BlockClock,
     routes: RoutePlanner,
     barriers: Barriers,
     command_fence: CommandFence,
@@ -89,6 +91,7 @@ impl Leader {
             reports,
             cuts: CutScheduler::new(context.now),
             cap_window: None,
+            block_clock: BlockClock::default(),
             routes: RoutePlanner::new(context.now, Arc::clone(&routes)),
             barriers: Barriers::default(),
             command_fence: CommandFence::new(state.config.version),
@@ -314,8 +317,10 @@ impl Leader {
     /// Follows each cut. With early cuts, only the first one of a window updates the load and the routes.
     fn update_controllers(&mut self, context: &Context) {
         let State { config, last_block, last_timestamp_micros, .. } = &self.state;
-        self.reports.early_blocks.record_block(config, *last_block, *last_timestamp_micros);
-        let window = config.find_cap_window(*last_block, *last_timestamp_micros);
+        let time_micros =
+            self.block_clock.record_cut(context.now, *last_block, *last_timestamp_micros);
+        self.reports.early_blocks.record_block(config, *last_block, time_micros);
+        let window = config.find_cap_window(*last_block, time_micros);
         if std::mem::replace(&mut self.cap_window, window).is_some_and(|it| Some(it) == window) {
             return;
         }

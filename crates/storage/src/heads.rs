@@ -6,7 +6,7 @@
 
 use std::io;
 
-use mergeledger_protocol::archive::{Head, Seal};
+use mergeledger_protocol::archive::{Head, Seal, SuccessorStart};
 use mergeledger_protocol::extensible;
 use mergeledger_types::{BlockNumber, ClusterId, Lineage};
 
@@ -103,6 +103,15 @@ impl Heads<'_> {
 
     /// Returns false if `observed_number` is no longer that of the newest head.
     pub fn create_seal(self, observed_number: u64, seal: Seal) -> Result<bool, StorageError> {
+        self.create_seal_with_successor(observed_number, seal, None)
+    }
+
+    pub fn create_seal_with_successor(
+        self,
+        observed_number: u64,
+        seal: Seal,
+        successor_start: Option<SuccessorStart>,
+    ) -> Result<bool, StorageError> {
         if self.find_newest_number()? != observed_number {
             return Ok(false);
         }
@@ -110,7 +119,8 @@ impl Heads<'_> {
             create_lineage_directory(self.archive, self.lineage)?;
         }
         let previous = self.find_newest_intact_head()?.unwrap_or_default();
-        let (number, head) = (observed_number + 1, Head { seal: Some(seal), ..previous });
+        let (number, head) =
+            (observed_number + 1, Head { seal: Some(seal), successor_start, ..previous });
         Ok(self.create_head(number, &head)? != HeadWrite::Overtaken
             && self.read_head(number)? == head)
     }

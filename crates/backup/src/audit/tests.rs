@@ -364,7 +364,7 @@ fn restore_loads_only_a_checkpoint_that_the_point_or_the_head_names() {
         .checkpoints
         .insert(shard, ShardCheckpoints { confirmed: vec![second], proposed: None });
     let heads = mergeledger_storage::Heads { archive: &archive, lineage: LINEAGE };
-    heads.create_head(1, &Head { ledger: Some(ledger), seal: None }).unwrap();
+    heads.create_head(1, &Head { ledger: Some(ledger), ..Head::default() }).unwrap();
     assert_eq!(create_plan().list_checkpoint_blocks(), [second.block]);
 
     archive.delete_object(&objects.list_checkpoint_entries(shard).unwrap()[1].1.name).unwrap();
@@ -403,7 +403,7 @@ fn verification_fails_below_the_audited_block_of_the_newest_head() {
     let mut ledger = HeadLedger::default();
     ledger.archive.audited_block = point.get_block();
     let heads = mergeledger_storage::Heads { archive: &archive, lineage: LINEAGE };
-    heads.create_head(1, &Head { ledger: Some(ledger), seal: None }).unwrap();
+    heads.create_head(1, &Head { ledger: Some(ledger), ..Head::default() }).unwrap();
     let count_errors = |block| {
         let target = crate::RestoreTarget::new(archive.get_url().clone(), None, block);
         crate::verify_backup(&target, |_, _| ()).unwrap().tail_errors.len()

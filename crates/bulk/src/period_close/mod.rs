@@ -14,7 +14,7 @@ use futures_util::Stream;
 use mergeledger_client::index::{IndexClient, Period};
 use mergeledger_client::{Client, ClientError, Consistency, Rejection};
 use mergeledger_schema::Decimal;
-use mergeledger_types::{Account, AssetId, BlockNumber};
+use mergeledger_types::{Account, AssetId, BlockNumber, Partition};
 use serde::Serialize;
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -75,10 +75,8 @@ pub async fn close_period(
         Period { start_time: Some(times.start), end_time: Some(times.end), ..Period::default() };
     let closing_block =
         IndexClient::new(client.clone(), Duration::ZERO).find_closing_block(period).await?;
-    let preceding_block = find_preceding_block(client, times.start, closing_block).await?;
-    let sum = Arc::new(TurnoverSum::new(times));
     // A scan's block stays readable only for minutes, so most of the feed is read before it starts.
-    sum_blocks(client, &sum, preceding_block + 1, closing_block).await?;
+    let (preceding_block, sum) = sum_period(client, times, closing_block).await?;
     let scan = client.scan_accounts(Consistency::AtLeast(closing_block)).await?;
     let sum_remainder = sum_blocks(client, &sum, closing_block + 1, scan.get_block());
     let ((), supplies) = tokio::try_join!(sum_remainder, scan.read_supplies())?;
@@ -90,15 +88,42 @@ pub async fn close_period(
     Ok((encode_in_parallel(stream_pages(scan), encode_page), close))
 }
 
-/// Returns a non-empty block before `time`, or block 0. It searches only one shard for its last one.
+/// Returns a non-empty block before `times` or block 0, and the sum of the later ones through `last_block`.
+async fn sum_period(
+    client: &Client,
+    times: Range<u64>,
+    last_block: BlockNumber,
+) -> Result<(BlockNumber, Arc<TurnoverSum>), ClientError> {
+    let shard_count = client.get_cached_config().get_shard_count();
+    // Each step of a search reads a page per shard, and one shard's result is normally close.
+    let first_shard = client.get_partition(0, shard_count.0).expect("a ledger has a shard");
+    let mut preceding_block =
+        find_preceding_block(client, first_shard, times.start, (BlockNumber(0), last_block))
+            .await?;
+    loop {
+        let sum = Arc::new(TurnoverSum::new(times.clone()));
+        let result = sum_blocks(client, &sum, preceding_block + 1, last_block).await;
+        if let Err(ClientError::Rejected(Rejection::BlocksLost(lost))) = &result {
+            // A block between the loss and the period shows that the period does not need it.
+            let bounds = (lost.last_block.max(preceding_block), last_block);
+            preceding_block =
+                find_preceding_block(client, Partition::WHOLE, times.start, bounds).await?;
+            if preceding_block > bounds.0 {
+                continue;
+            }
+        }
+        return result.map(|()| (preceding_block, sum));
+    }
+}
+
+/// Returns the last non-empty block of `partition` before `time` and through `last_block`, unless
+/// `preceding_block` is later.
 async fn find_preceding_block(
     client: &Client,
+    partition: Partition,
     time: u64,
-    mut last_block: BlockNumber,
+    (mut preceding_block, mut last_block): (BlockNumber, BlockNumber),
 ) -> Result<BlockNumber, ClientError> {
-    let shard_count = client.get_cached_config().get_shard_count();
-    let partition = client.get_partition(0, shard_count.0).expect("a ledger has a shard");
-    let mut preceding_block = BlockNumber(0);
     while preceding_block < last_block {
         let middle = preceding_block + (last_block.0 - preceding_block.0).div_ceil(2);
         let mut first_block = middle;

@@ -10,7 +10,6 @@ use mergeledger_backup::{
     HeadWatch, RestoreSource, RestoreTarget, SupplyPlan, WrongSupply, check_supply, plan_restore,
 };
 use mergeledger_client::{Client, ClientError};
-use mergeledger_protocol::archive::Seal;
 use mergeledger_protocol::backup::{BackupStatus, Origin, RestoreProgress, RestoreRequest};
 use mergeledger_types::{BlockNumber, ClusterId, Lineage, NodeId};
 use tokio::task::block_in_place;
@@ -93,8 +92,7 @@ async fn restore_and_seal(
         Ok(())
     };
     let (request, ()) = tokio::try_join!(restore_shards(client, target, source), watch_heads)?;
-    let seal = Seal::Restored { block: request.origin.restored_block, cluster_id };
-    block_in_place(|| watch.write_seals(lineage, seal))?;
+    block_in_place(|| watch.write_seals(request.origin, cluster_id))?;
     Ok(request)
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use mergeledger_archive::Archive;
 use mergeledger_backup::{HeadWatch, SupplyPlan};
-use mergeledger_protocol::{archive::Seal, backup::RestoreRequest};
+use mergeledger_protocol::backup::RestoreRequest;
 use mergeledger_types::{AssetId, NodeId};
 
 use crate::backup::{
@@ -35,9 +35,8 @@ fn create_ledger_with_wrong_supply(origin: &TestCluster) -> (TestCluster, Backgr
     let supply = SupplyPlan { uses_history: false, corrections: [(AssetId(1), 7)].into() };
     let request = create_restore_request(&archive, None, true, supply);
     execute_restore_request(&cluster, NodeId(1), request.clone()).unwrap();
-    let (block, cluster_id) = (request.origin.restored_block, read_cluster_id(&cluster));
     let watch = HeadWatch::start(Archive::open(&archive.parse().unwrap()).unwrap()).unwrap();
-    watch.write_seals(request.origin.lineage, Seal::Restored { block, cluster_id }).unwrap();
+    watch.write_seals(request.origin, read_cluster_id(&cluster)).unwrap();
     let request = RestoreRequest { permits_founding: true, ..request };
     execute_restore_request(&cluster, NodeId(1), request).unwrap();
     wait_until("the ledger is founded", || {

@@ -270,6 +270,10 @@ impl Replica {
         self.streams.append_batches(self.get_verified_block(), &mut self.log, context)
     }
 
+    pub fn take_due_expiry_flush(&mut self, context: &Context) -> bool {
+        self.streams.take_due_expiry_flush(context.now)
+    }
+
     pub fn send_ping_and_digest(&mut self, context: &mut Context) {
         if self.membership.is_active() {
             let is_suspected = self.service.was_recently_late(context)

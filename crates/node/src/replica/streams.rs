@@ -9,9 +9,9 @@ use mergeledger_protocol::cut::StreamId;
 use mergeledger_protocol::decisions::{DecisionStage, Decisions, EntryDecisions};
 use mergeledger_protocol::entry::EntryPayload;
 use mergeledger_protocol::peer::{EntryId, ReplicaMessage, RoundId};
-use mergeledger_types::{BlockNumber, NodeId, Outcome, PaymentId, ShardId};
+use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Outcome, PaymentId, ShardId};
 
-use crate::completed_block::CompletedBlock;
+use crate::completed_block::{CompletedBlock, TOLERATED_EXPIRY_DELAY};
 use crate::context::Context;
 use crate::ingest::{
     AgreedDecisions, Intake, Replies, SiblingDecisions, StreamWriter, accept_all_decisions,
@@ -36,6 +36,8 @@ pub(super) struct Streams {
     /// Whether the next append has an entry without operations. The block that takes it is not idle,
     /// and releases the shard's due holds.
     is_expiry_trigger_due: bool,
+    /// With early cuts, when the trigger needs its own flush, unless another block finishes first.
+    expiry_flush_time: Option<MonotonicTime>,
 }
 
 impl Streams {
@@ -53,6 +55,7 @@ impl Streams {
             early_results: None,
             unacknowledged,
             is_expiry_trigger_due: false,
+            expiry_flush_time: None,
         }
     }
 
@@ -69,6 +72,13 @@ impl Streams {
             self.intake.queue_parts(self.replies.take_uncut_parts(context));
             self.unacknowledged.retain(|id| id.stream.epoch >= epoch);
         }
+    }
+
+    /// Returns whether an expiry trigger has become due that must not wait for the next deadline.
+    pub fn take_due_expiry_flush(&mut self, now: MonotonicTime) -> bool {
+        let is_due = self.expiry_flush_time.take_if(|time| now >= *time).is_some();
+        self.is_expiry_trigger_due |= is_due;
+        is_due
     }
 
     /// Appends the parts whose check is recent enough to last until their cut. Returns whether some
@@ -160,8 +170,15 @@ impl Streams {
         let (block, stage) = (completed.block, DecisionStage::Finished);
         let create_decisions = |entries, resolved| Decisions { block, stage, entries, resolved };
         self.early_results = None;
-        self.is_expiry_trigger_due = context.feed.is_registered()
-            && completed.is_expiry_near(context.feed.config.block_interval);
+        self.is_expiry_trigger_due =
+            context.feed.is_registered() && completed.is_expiry_near(&context.feed.config);
+        let expiry_delay = completed.expiry_delay.filter(|delay| {
+            context.feed.is_registered()
+                && context.feed.config.find_early_cut_interval().is_some()
+                && (delay.is_zero() || !context.feed.block_clock.is_stalled())
+        });
+        self.expiry_flush_time =
+            expiry_delay.map(|delay| context.now + delay + TOLERATED_EXPIRY_DELAY);
         // The last grant round has sent all outcomes, so the siblings learn only what stays deferred.
         if !completed.undecided_entry_ids.is_empty() {
             let select_decisions = |writer| {
@@ -244,7 +261,7 @@ impl Streams {
         context.outgoing.send_rejections(addresses, &Rejection::Unavailable);
         self.held_decisions.clear();
         self.early_results = None;
-        self.is_expiry_trigger_due = false;
+        (self.is_expiry_trigger_due, self.expiry_flush_time) = (false, None);
         self.sibling_decisions = SiblingDecisions::default();
     }
 

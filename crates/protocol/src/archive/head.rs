@@ -14,6 +14,18 @@ pub struct Head {
     pub ledger: Option<HeadLedger>,
     /// No leader writes a successor of a head with a seal.
     pub seal: Option<Seal>,
+    /// With [`Seal::Restored`], from release 0.6.0 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor_start: Option<SuccessorStart>,
+}
+
+/// Bounds the block numbers of a restored ledger, which may leave no other trace in this archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SuccessorStart {
+    /// See [`Origin::base_block`].
+    pub base_block: BlockNumber,
+    /// By the clock of the machine that wrote the seal. The ledger's first cut is later.
+    pub unix_micros: u64,
 }
 
 /// A committed state of the sequencer.

@@ -8,7 +8,9 @@ use std::fmt;
 use mergeledger_types::{BlockNumber, Lineage, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-pub use self::head::{Head, HeadLedger, HeadPosition, LedgerEnd, LedgerState, Seal};
+pub use self::head::{
+    Head, HeadLedger, HeadPosition, LedgerEnd, LedgerState, Seal, SuccessorStart,
+};
 
 /// The archive error of a node without the key `archive`, in a ledger that has an archive.
 pub const NO_ARCHIVE_SETTING: &str = "its node file names no archive";

@@ -209,7 +209,8 @@ impl HeadAttempt {
             archive: Arc::unwrap_or_clone(Arc::clone(archive)),
         };
         let final_block = ownership.final_block.filter(|&block| block <= archive.audited_block);
-        Head { ledger: Some(ledger), seal: final_block.map(|block| Seal::Final { block }) }
+        let seal = final_block.map(|block| Seal::Final { block });
+        Head { ledger: Some(ledger), seal, successor_start: None }
     }
 }
 

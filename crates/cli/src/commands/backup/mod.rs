@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use mergeledger_archive::{Archive, ArchiveUrl};
-use mergeledger_backup::{PointName, RestoreTarget, TailEnd, list_backups};
+use mergeledger_backup::{PointName, RestoreTarget, TailEnd, list_backups, list_lineages};
 use mergeledger_client::{Client, NodeStatus};
 use mergeledger_types::{BlockNumber, Lineage};
 use serde_json::json;
@@ -127,7 +127,10 @@ fn print_restore_points(options: &GlobalOptions, url: &ArchiveUrl) -> anyhow::Re
     let mut table = Table::new(["LINEAGE", "BLOCK", "TIME", "SHARDS", "RESTORED FROM"]);
     let mut points = Vec::new();
     let archive = Archive::open(url)?;
+    let mut unrestorable_lineages = list_lineages(&archive)?;
     for mut backup in list_backups(&archive)? {
+        let listed_ids = [backup.newest_point.id, backup.newest_point.lineage];
+        unrestorable_lineages.retain(|id| !listed_ids.contains(id));
         let end = TailEnd::read(&archive, &backup.newest_point)?;
         if end.block > backup.newest_point.get_block() {
             backup.points.push(end.point.get_block_name(end.block));
@@ -150,7 +153,15 @@ fn print_restore_points(options: &GlobalOptions, url: &ArchiveUrl) -> anyhow::Re
             );
         }
     }
-    let text =
+    let mut text =
         if points.is_empty() { format!("{url} has no restore point") } else { table.to_string() };
-    print_result(options, &json!({"archive": url, "restore_points": points}), text)
+    for lineage in &unrestorable_lineages {
+        text += &format!("\nlineage {lineage} has no restore point, and cannot be restored");
+    }
+    let result = json!({
+        "archive": url,
+        "restore_points": points,
+        "lineages_without_restore_point": unrestorable_lineages,
+    });
+    print_result(options, &result, text)
 }
