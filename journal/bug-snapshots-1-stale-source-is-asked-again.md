@@ -1,6 +1,6 @@
 # snapshots-1: A replica asks the source of a stale snapshot again and again
 
-Status: open
+Status: fixed
 
 **Found by** running the scenarios with early cuts.
 
@@ -10,5 +10,11 @@ With 200 ms blocks, the scenario passes. Early cuts probably only make the snaps
 
 **Cause.** The replica never reaches a committed digest, so it finds no mismatch. Only a mismatch or a timeout selects the next sibling.
 
-**Not tried.** Selecting the next sibling after any transfer that leaves the replica unmatched. That alone is not enough: the correct sibling's history then differs from the
-installed one, and that discard selects the wrong sibling again, until the node exits as diverged. The replica must remember which sibling supplied its files.
+**Rejected**, by reading. Selecting the next sibling after any transfer that leaves the replica unmatched: the correct sibling's history then differs from the installed one, and that discard selects the wrong sibling again.
+
+**Fix.** Until it matches a committed digest, the replica remembers the source of its last snapshot, or of a transfer that timed out, and prefers any other sibling that offers one. A discard keeps that memory.
+A snapshot on top of an unmatched one no longer counts towards the exit as diverged, so a stale source cannot use up the attempts while the other sibling is down.
+
+**Cost.** A replica whose correct snapshot is outdated on arrival continues with the other sibling.
+
+**Test.** `stale_snapshot_is_replaced_by_that_of_the_other_sibling`, on four seeds instead of one.

@@ -277,3 +277,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `test_import_plan.py`; `any_order_within_stages_gives_the_outcomes_of_file_order` | No longer expected failures. Those of readers-4 require exit code 0, and that of readers-15 also a conflict. The property test adds 1,500 cases with unreadable accounts. | Stricter. |
 | `known_bug_row_with_an_edited_parent_is_found_without_its_results_file` | Renames the file, because `--results /dev/null` no longer hides the edit. | As strict. The former trigger is an ordinary test. |
 | `every_command_needs_exactly_its_actions_and_ranges` | An import no longer needs its accounts in the read ranges (readers-4). | As strict: the test now requires its success without them. |
+| The tests of newcomer-1 and -3, reports-22, scopes-2 and -15, migration-5, clocks-2 and -13, heads-7 and snapshots-1 | No longer expected failures. That of clocks-13 no longer accepts an exit, and that of snapshots-1 has four seeds. | Stricter, with the same faults and limits. |

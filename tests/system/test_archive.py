@@ -169,7 +169,6 @@ def test_parallel_scrub_of_many_shards_completes_after_each_restart():
         check_promise(poll_until(has_new_pass, 60), "no pass has ended after the restart")
 
 
-@pytest.mark.known_bug("heads-7")
 @pytest.mark.resources(seconds=60)
 def test_restart_commits_beside_a_slow_archive_whichever_node_lacks_it():
     server = S3Server()

@@ -33,7 +33,6 @@ def test_admin_certificate_with_an_expiry_ends_a_halt():
     check_promise(cluster.poll_for_commit([1, 2], 30), "no commit 30 s after the declaration")
 
 
-@pytest.mark.known_bug("newcomer-3")
 def test_voter_that_is_declared_lost_does_not_halt_a_later_recovery():
     cluster = start_small_ledger({1: 0}, node_count=3)
     cluster.kill_nodes(3)
@@ -47,7 +46,6 @@ def test_voter_that_is_declared_lost_does_not_halt_a_later_recovery():
     check_promise(cluster.poll_for_commit([2], 15), "no commit 15 s after the restart of node 2")
 
 
-@pytest.mark.known_bug("clocks-2")
 def test_valid_token_pays_beside_one_node_with_a_fast_clock():
     clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
     cluster = start_small_ledger({1: 10**6, 2: 0}, node_count=3, clocks=clocks)
@@ -61,6 +59,18 @@ def test_valid_token_pays_beside_one_node_with_a_fast_clock():
             results = cluster.submit_operations(transfers, node="gateway", token=token)
             counts = Counter(result["status"] for result in results)
             check_promise(set(counts) == {"committed"}, f"node {node} is ahead: {dict(counts)}")
+        clock.set_offset(0)
+
+
+def test_port_of_a_node_with_a_fast_clock_accepts_a_valid_token():
+    """clocks-2. The node's gateway samples the time of one node, which can be its own."""
+    clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
+    cluster = start_small_ledger({1: 10**6, 2: 0}, node_count=3, clocks=clocks)
+    token = cluster.create_token("shop", "pay", "--expires-in", "1d")
+    for node, clock in enumerate(clocks, 1):
+        clock.set_offset(2 * DAY_SECONDS)
+        status, _ = cluster.send_request("/v1/accounts/1", node=node, token=token)
+        check_promise(status == 200, f"node {node} is ahead, and answers {status}")
         clock.set_offset(0)
 
 

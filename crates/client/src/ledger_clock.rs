@@ -8,9 +8,12 @@ use mergeledger_types::Scope;
 use crate::{Client, ClientError};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// A node's time exceeds block time by at most this plus a block interval, unless the cuts are halted
+/// or its clock is ahead.
+const MAX_NODE_LEAD: Duration = Duration::from_secs(2);
 
 /// No single wall clock decides it. Block time is its lower bound. That stops during a halt, so the
-/// time also advances as far as both a node's clock and this machine's have.
+/// time also advances as far as both the nodes' clocks and this machine's have.
 #[derive(Clone)]
 pub struct LedgerClock {
     client: Client,
@@ -65,11 +68,21 @@ impl LedgerClock {
 
     async fn fetch_sample(&self) -> Result<(), ClientError> {
         let status = self.client.get_any_status().await?;
-        self.lock_state().sample = Some(Sample {
+        let mut sample = Sample {
             arrival_time: Instant::now(),
             block_micros: status.last_cut_time_micros.unwrap_or(0),
             node_micros: status.time_micros,
-        });
+        };
+        let lead = Duration::from_micros(sample.node_micros.saturating_sub(sample.block_micros));
+        if lead > MAX_NODE_LEAD + self.client.get_cached_config().block_interval {
+            // That node may be on this machine, and so share its wrong clock.
+            let results = self.client.get_node_statuses().await.into_iter();
+            let mut times = Vec::from_iter(results.filter_map(|it| Some(it.1.ok()?.time_micros)));
+            times.sort_unstable();
+            let median = times.get(times.len().saturating_sub(1) / 2);
+            sample.node_micros = median.copied().unwrap_or(sample.node_micros);
+        }
+        self.lock_state().sample = Some(sample);
         Ok(())
     }
 

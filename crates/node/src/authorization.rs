@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use mergeledger_protocol::client::{Query, Rejection, Request};
 use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_sequencer::Sequencer;
 use mergeledger_types::{
     Action, Actions, ActorId, Actors, Credential, Denial, MonotonicTime, Principal, Role, Scope,
 };
@@ -37,10 +38,17 @@ impl Authorizer {
     pub fn find_scope(
         &mut self,
         principal: &Principal,
+        sequencer: &Sequencer,
         context: &Context,
     ) -> Result<Arc<Scope>, Rejection> {
         if let Some(role) = principal.find_role() {
             return Ok(Arc::clone(&self.role_scopes[role as usize]));
+        }
+        // A node that is not registered serves no ledger data.
+        if !context.feed.is_registered() {
+            let record = sequencer.find_scoped_admin(principal).ok_or(Rejection::Unavailable)?;
+            let scope = record.get_scope();
+            return self.check_expiry(&scope, context).map(|()| Arc::new(scope));
         }
         // This node may have missed its record.
         let (actor, scope) =
@@ -76,16 +84,26 @@ impl Authorizer {
     ) -> Result<&'a Scope, Rejection> {
         let actors = &context.feed.config.audit_log.actors;
         let actor = actors.find_actor(actor).ok_or(Rejection::Unavailable)?;
-        let is_expired = actor.scope.expires_at_micros.is_some()
-            && actor.scope.is_expired(self.get_time(context));
-        if actor.is_revoked || is_expired { Err(Rejection::Revoked) } else { Ok(&actor.scope) }
+        if actor.is_revoked {
+            return Err(Rejection::Revoked);
+        }
+        self.check_expiry(&actor.scope, context).map(|()| &actor.scope)
+    }
+
+    /// Only block time makes the rejection final. If this node's clock is wrong, another node serves.
+    fn check_expiry(&self, scope: &Scope, context: &Context) -> Result<(), Rejection> {
+        if scope.expires_at_micros.is_none() || !scope.is_expired(self.get_time(context)) {
+            return Ok(());
+        }
+        let is_final = scope.is_expired(extrapolate_block_time(context));
+        Err(if is_final { Rejection::Revoked } else { Rejection::Unavailable })
     }
 
     /// The monotonic clock covers a pause since the last sample, and block time a slow wall clock.
     pub fn get_time(&self, context: &Context) -> u64 {
         let (sample_time, unix_micros) = self.clock_sample;
         let clock_micros = unix_micros + (context.now - sample_time).as_micros() as u64;
-        clock_micros.max(context.feed.find_block_time_micros().unwrap_or(0))
+        clock_micros.max(extrapolate_block_time(context))
     }
 
     fn find_certificate(
@@ -106,6 +124,12 @@ impl Authorizer {
         }
         self.certificates.get(principal).cloned()
     }
+}
+
+/// Returns the newest cut's time plus the time since its arrival, or 0 without a cut.
+fn extrapolate_block_time(Context { feed, now, .. }: &Context) -> u64 {
+    let age_micros = feed.get_block_age(feed.last_block, *now).as_micros() as u64;
+    feed.find_block_time_micros().map_or(0, |time| time.saturating_add(age_micros))
 }
 
 /// The validator checks a batch, and a replica filters an answer.

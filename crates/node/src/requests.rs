@@ -143,7 +143,7 @@ impl RequestHandler {
         authenticate_principal(principal, sequencer, context)?;
         Ok(Arc::new(Submitter {
             principal: principal.clone(),
-            scope: self.authorizer.find_scope(principal, context)?,
+            scope: self.authorizer.find_scope(principal, sequencer, context)?,
             actor: self.authorizer.find_actor(principal, context),
             shard_count: context.feed.config.get_shard_count(),
         }))
@@ -209,6 +209,12 @@ impl RequestHandler {
                 context.outgoing.send_response(address, Response::Trace(traces));
             }
 
+            // The scope is then from a log that may lack the certificate's revocation.
+            Request::PermitFounding | Request::Restore(_)
+                if principal.find_role().is_none() && !context.feed.is_registered() =>
+            {
+                return Err(Rejection::Unavailable);
+            }
             Request::PermitFounding => {
                 roles.sequencer.set_founding_permit(Some(roles.restore.create_founding_permit()?));
                 context.outgoing.send_response(address, Response::Administered);
@@ -231,7 +237,12 @@ impl RequestHandler {
             // The genesis configuration lets an operator reach a cluster that is still recovering.
             Request::GetConfig => {
                 *unmetered_count += 1;
-                let config = Box::new(redact_config(&context.feed.config, principal, scope));
+                let mut config = Box::new(redact_config(&context.feed.config, principal, scope));
+                if !context.feed.is_registered() {
+                    config
+                        .certificates
+                        .extend(roles.sequencer.find_scoped_admin(principal).cloned());
+                }
                 context.outgoing.send_response(address, Response::Config(config));
             }
             _ if !context.feed.is_registered() => return Err(Rejection::Unavailable),

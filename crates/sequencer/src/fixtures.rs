@@ -213,7 +213,11 @@ pub(crate) fn create_messages() -> Vec<Message> {
         Message::Forward { destination: NODE, payload: "message".into() },
         Message::Forwarded { source: NODE, payload: "message".into() },
         Message::ArchiveVotes(vec![create_archive_vote()]),
-        Message::ArchiveReached { lineage: Lineage(7), seal: None },
+        Message::ArchiveReached {
+            lineage: Lineage(7),
+            seal: None,
+            duration: Duration::from_secs(1),
+        },
         Message::ProbeResponse {
             id: probe,
             status: Box::new(create_recovery_status()),

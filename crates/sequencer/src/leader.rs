@@ -5,7 +5,7 @@
 //! It then applies each proposal at once to a private copy of the state. Raft commits a prefix of
 //! one term's proposals, so every decision holds at its index without waiting for earlier ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
@@ -62,6 +62,8 @@ pub(crate) struct Leader {
     /// The removed nodes that have not been told yet.
     dropped_nodes: Vec<NodeId>,
     keepalive_time: MonotonicTime,
+    /// The voters that were declared lost in this term, and still have their member.
+    newly_lost_voters: BTreeSet<NodeId>,
     /// Checked only during other work, so that it causes no wake-up.
     maintenance_time: MonotonicTime,
     /// The voters' time at the last poll, which dates commands.
@@ -100,6 +102,7 @@ impl Leader {
             start_index: state.position.index,
             dropped_nodes: Vec::new(),
             keepalive_time: context.now,
+            newly_lost_voters: BTreeSet::new(),
             maintenance_time: context.now,
             estimated_unix_micros: 0,
             placement: Placement::default(),
@@ -178,8 +181,10 @@ impl Leader {
                 self.checkpoint_votes
                     .extend(votes.into_iter().map(|it| ((it.shard, from, it.is_upload), it)));
             }
-            Message::ArchiveReached { lineage, seal } if self.state.lineage == Some(lineage) => {
-                self.heads.handle_probe_report(context.now, from, seal)
+            Message::ArchiveReached { lineage, seal, duration }
+                if self.state.lineage == Some(lineage) =>
+            {
+                self.heads.handle_probe_report(context.now, from, seal, duration)
             }
             Message::FetchCurrentBlock(id) => self.barriers.queue_request(from, id),
             _ => {}
@@ -233,6 +238,13 @@ impl Leader {
         }
         if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
             self.placement.delay_moves(context);
+        }
+        if let AdminCommand::DeclareNodeLost(lost_node) = command
+            && lost_node != context.node
+            && !self.state.lost_nodes.contains(&lost_node)
+        {
+            self.newly_lost_voters.insert(lost_node);
+            self.maintenance_time = MonotonicTime::default();
         }
         let timestamp_micros = self.estimated_unix_micros.max(self.state.last_timestamp_micros);
         let author = Some(CommandAuthor { name: principal.get_name(), timestamp_micros });
@@ -360,7 +372,16 @@ impl Leader {
             }
         }
         let is_caught_up = |id| member.is_caught_up(context, id);
-        match plan_membership_step(context, &self.state, &self.reports, is_caught_up) {
+        let (state, reports) = (&self.state, &self.reports);
+        self.newly_lost_voters.retain(|&node| {
+            state.membership.voters.iter().any(|it| it.node == node && it.boot_nonce.is_some())
+        });
+        // A declared node that runs regains its vote, and then keeps it while it reports.
+        let is_lost = |node| {
+            state.lost_nodes.contains(&node)
+                && (self.newly_lost_voters.contains(&node) || reports.is_overdue(context, node))
+        };
+        match plan_membership_step(context, state, reports, is_caught_up, is_lost) {
             Some(MembershipStep::Change(membership)) => {
                 tracing::debug!(?membership, "changing the sequencer's membership");
                 self.propose_entry(Entry::ChangeMembership(membership));

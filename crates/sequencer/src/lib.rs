@@ -7,7 +7,7 @@
 //! | Follower of the feed | Always | `follower`, `requests`, `router`, `relay`, `proxy` |
 //! | Member of the Raft group | When the leader selects it | `voter`, `consensus`, `persistence` |
 //! | Leader | When elected | `leader`, `command_fence`, `cuts`, `ownership`, `routes`, `distribution`, `relay_selection`, `reconfiguration`, `placement`, `rebalancing` |
-//! | Participant in recovery | While it knows no leader | `recovery`, `ancestry`, `revocations` |
+//! | Participant in recovery | While it knows no leader | `recovery`, `ancestry`, `revocations`, `vacancies` |
 //!
 //! The *feed* is the committed Raft log. Every node applies it to the same state machine (`state`).
 //!
@@ -59,6 +59,7 @@ mod routes;
 mod sequencer;
 mod state;
 mod trailing_index;
+mod vacancies;
 mod vote_latency;
 mod voter;
 mod voter_log;

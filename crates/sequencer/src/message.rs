@@ -86,6 +86,8 @@ pub(crate) enum Message {
     ArchiveReached {
         lineage: Lineage,
         seal: Option<Seal>,
+        /// Of that probe.
+        duration: Duration,
     },
 }
 

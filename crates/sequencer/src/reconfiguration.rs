@@ -50,12 +50,14 @@ fn select_desired_voters(context: &Context, state: &State, reports: &ReportTable
 }
 
 /// Returns the next step towards the desired voters, each in its node's current process.
-/// `is_caught_up` tells whether a member responds and has persisted nearly the whole log.
+/// `is_caught_up` tells whether a member responds and has persisted nearly the whole log, and
+/// `is_lost` whether a voter's seat should be vacant.
 pub(crate) fn plan_membership_step(
     context: &Context,
     state: &State,
     reports: &ReportTable,
     is_caught_up: impl Fn(MemberId) -> bool,
+    is_lost: impl Fn(NodeId) -> bool,
 ) -> Option<MembershipStep> {
     let mut next = state.membership.clone();
     if !next.outgoing_voters.is_empty() {
@@ -87,8 +89,25 @@ pub(crate) fn plan_membership_step(
         return Some(MembershipStep::Change(next));
     }
 
-    promote_learners(next, &desired_nodes, is_caught_up)
+    promote_learners(next.clone(), &desired_nodes, &is_caught_up)
+        .or_else(|| vacate_seat(next, is_lost, &is_caught_up))
         .map(|joint| create_voter_change(context, joint))
+}
+
+/// Returns the joint membership in which a lost voter's seat is [vacant](crate::vacancies).
+fn vacate_seat(
+    mut membership: Membership,
+    is_lost: impl Fn(NodeId) -> bool,
+    is_caught_up: impl Fn(MemberId) -> bool,
+) -> Option<Membership> {
+    let mut voters = membership.voters.clone();
+    let voter = voters.iter_mut().find(|it| it.boot_nonce.is_some() && is_lost(it.node))?;
+    membership.last_member_id.0 += 1;
+    (voter.id, voter.boot_nonce) = (membership.last_member_id, None);
+    let caught_up_count =
+        voters.iter().filter(|it| it.boot_nonce.is_some() && is_caught_up(it.id)).count();
+    membership.outgoing_voters = std::mem::replace(&mut membership.voters, voters);
+    is_majority(caught_up_count, membership.voters.len()).then_some(membership)
 }
 
 /// Returns the joint membership that has the desired voters if all of them are ready, and otherwise

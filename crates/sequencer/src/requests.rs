@@ -123,8 +123,17 @@ struct QueuedCommand {
 #[derive(Default)]
 pub(crate) struct CommandQueue {
     queue: VecDeque<QueuedCommand>,
+    applied_commands: VecDeque<AppliedCommand>,
     last_sequence: u64,
     retry_timer: MonotonicTime,
+}
+
+/// Its answer waits for an update with the change, because a response announces the version of the
+/// node's configuration. No update is delivered while the ledger awaits a head.
+struct AppliedCommand {
+    request: u64,
+    config_version: u64,
+    deadline: MonotonicTime,
 }
 
 impl CommandQueue {
@@ -204,9 +213,26 @@ impl CommandQueue {
             if completed.is_none() && !is_revoked && deadline > Some(context.now) {
                 break;
             }
-            if let (Some(registration), Some(request)) = (completed, queued.request) {
+            if let (Some(registration), Some(state), Some(request)) =
+                (completed, state, queued.request)
+            {
                 let result = registration.last_command_result.clone();
-                context.outputs.push(SequencerOutput::CommandResult { request, result });
+                let ends_outage = matches!(
+                    queued.content.command,
+                    AdminCommand::DeclareNodeLost(_) | AdminCommand::DeclareArchiveGone
+                );
+                let has_ended = state.ownership.get_ledger_state().find_end().is_some();
+                if result.is_err() || ends_outage || has_ended {
+                    context.outputs.push(SequencerOutput::CommandResult { request, result });
+                } else {
+                    let (config_version, deadline) =
+                        (state.config.version, context.now + context.limits.request_timeout);
+                    self.applied_commands.push_back(AppliedCommand {
+                        request,
+                        config_version,
+                        deadline,
+                    });
+                }
             } else if let Some(request) = queued.request.filter(|_| is_revoked) {
                 context.outputs.push(SequencerOutput::CommandRevoked { request });
             }
@@ -219,6 +245,17 @@ impl CommandQueue {
             let id = RequestId { boot_nonce: context.boot_nonce, sequence: queued.sequence };
             context.send_message(leader, Message::CommandRequest(id, queued.content.clone()));
         }
+    }
+
+    /// `delivered_version` is the configuration version of the last update.
+    pub fn finish_commands(&mut self, context: &mut Context, delivered_version: Option<u64>) {
+        self.applied_commands.retain(|&AppliedCommand { request, config_version, deadline }| {
+            let is_delivered = delivered_version >= Some(config_version);
+            if is_delivered {
+                context.outputs.push(SequencerOutput::CommandResult { request, result: Ok(()) });
+            }
+            !is_delivered && context.now < deadline
+        });
     }
 }
 

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use mergeledger_types::{NodeId, Principal};
+use mergeledger_protocol::config::CertificateRecord;
+use mergeledger_types::{Action, NodeId, Principal};
 use serde::{Deserialize, Serialize};
 
 use crate::state::State;
@@ -33,6 +34,17 @@ impl Revocations {
             }
         }
     }
+}
+
+/// Returns the valid admin certificates whose scope only the cluster's record has. Operators need
+/// them to end an outage.
+pub(crate) fn list_scoped_admins(state: &State) -> Vec<CertificateRecord> {
+    let is_scoped_admin = |record: &&CertificateRecord| {
+        record.scope.as_ref().is_some_and(|scope| {
+            scope.actions.contains(Action::Admin) && !scope.is_expired(state.last_timestamp_micros)
+        }) && !state.config.revoked_certificates.contains(&record.name)
+    };
+    state.config.certificates.iter().filter(is_scoped_admin).cloned().collect()
 }
 
 #[cfg(test)]

@@ -1,13 +1,14 @@
 //! A member's Raft log as it is stored on disk and compared during recovery.
 
 use bytes::Bytes;
-use mergeledger_protocol::config::NodeRecord;
+use mergeledger_protocol::config::{CertificateRecord, NodeRecord};
 use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Member, Membership, list_nodes};
-use crate::revocations::Revocations;
+use crate::revocations::{Revocations, list_scoped_admins};
 use crate::state::{Ballot, Entry, LogPosition, State};
+use crate::vacancies::Vacancies;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
@@ -63,6 +64,9 @@ pub(crate) struct LogSummary {
     pub voter_records: Vec<NodeRecord>,
     /// As of the last entry, which may be committed without this log knowing it.
     pub revocations: Revocations,
+    /// See [`list_scoped_admins`].
+    pub scoped_admins: Vec<CertificateRecord>,
+    pub vacancies: Vacancies,
 }
 
 /// The generation, term and index of a last entry.
@@ -123,7 +127,11 @@ impl VoterLog {
     }
 
     pub fn create_summary(&self) -> LogSummary {
-        let final_state = self.compute_final_state();
+        let (mut final_state, mut vacancies) = (self.state.clone(), Vacancies::new(&self.state));
+        for entry in &self.tail {
+            final_state.apply_entry(&entry.decode());
+            vacancies.record_state(&final_state);
+        }
         let mut memberships = vec![self.state.membership.clone()];
         memberships.extend(self.tail.iter().filter_map(|entry| match entry.decode() {
             Entry::ChangeMembership(membership) => Some(membership),
@@ -146,6 +154,8 @@ impl VoterLog {
             member_sets: member_sets.map(<[_]>::to_vec).collect(),
             last_block: final_state.last_block,
             revocations: Revocations::new(&final_state),
+            scoped_admins: list_scoped_admins(&final_state),
+            vacancies,
         }
     }
 }

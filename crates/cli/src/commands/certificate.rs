@@ -6,7 +6,7 @@ use anyhow::ensure;
 use mergeledger_client::{AdminCommand, Client};
 use mergeledger_protocol::{client::REVOCATION_LEASE, config::CertificateRecord};
 use mergeledger_transport::CERTIFICATE_LIFETIME;
-use mergeledger_types::Role;
+use mergeledger_types::{Principal, Role};
 use serde_json::json;
 
 use crate::deployment::{
@@ -32,6 +32,10 @@ pub enum Arguments {
         /// The profile to create [default: NAME.toml in the deployment]
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
+        /// Authenticate with authority.toml instead of the profile's certificate, as after the expiry
+        /// of the last admin certificate
+        #[arg(long)]
+        use_authority: bool,
         #[command(flatten)]
         deployment: DeploymentOption,
     },
@@ -76,8 +80,16 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let text = format!("renewed {} files; copy them to their machines", files.len());
             print_result(options, &json!({"files": files}), text)?;
         }
-        Arguments::Issue { name, scope, hosts, output, deployment } => {
-            let client = options.connect_client().await?;
+        Arguments::Issue { name, scope, hosts, output, use_authority, deployment } => {
+            let deployment = deployment.resolve_deployment(options);
+            let mut caller = options.load_profile()?;
+            if use_authority {
+                // The audit log then shows that the certificate has requested its own record.
+                let principal = Principal::Client { name: name.clone(), role: Role::Admin };
+                let authority = deployment.load_authority(caller.credentials.cluster_id)?;
+                caller.credentials = authority.issue_credentials(&principal)?;
+            }
+            let client = Client::connect(&caller, options.create_client_options()).await?;
             let (role, scope) = scope.resolve_scope(&client).await?;
             ensure!(hosts.is_empty() || scope.is_none(), "--host takes --role admin, and no scope");
             let record = CertificateRecord { name: name.clone(), role, scope };
@@ -85,8 +97,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
                 hosts.is_empty() || role == Role::Admin,
                 "--host needs --role admin, got {role}: an HTTPS server receives the tokens of all roles"
             );
-            let (config, deployment) =
-                (client.get_config().await?, deployment.resolve_deployment(options));
+            let config = client.get_config().await?;
             let is_revoked = config.revoked_certificates.contains(&name);
             ensure!(!is_revoked, "the name {name:?} is revoked; choose another");
             let authority = deployment.load_authority(config.cluster_id)?;

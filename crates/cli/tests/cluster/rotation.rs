@@ -53,6 +53,17 @@ fn expired_certificate_can_be_renewed_but_a_foreign_one_cannot() {
 }
 
 #[test]
+fn authority_issues_a_successor_of_an_expired_admin_certificate() {
+    let cluster = TestCluster::start("--nodes 1 --shards 2");
+    cluster.run_json("certificate issue --name former --role admin --expires-in 1s");
+    std::thread::sleep(Duration::from_secs(1));
+    let command = "--profile former.toml certificate issue --name successor --role admin";
+    assert!(cluster.run_text(command, 1).contains("expired"));
+    cluster.run_json(&format!("{command} --expires-in 90d --use-authority"));
+    cluster.run_json("--profile successor.toml certificate revoke admin");
+}
+
+#[test]
 fn authority_rotates_under_load_and_ends_the_old_certificates() {
     let cluster = TestCluster::start("--shards 6");
     let old_node_file = cluster.read_file("node-2.toml");

@@ -36,6 +36,8 @@ pub(super) struct CatchUp {
     shard: ShardId,
     /// Selects the sibling to ask. It advances when one fails to help, or answers slowly.
     sibling_index: usize,
+    /// It supplies a snapshot only if no other sibling offers one.
+    pub avoided_snapshot_source: Option<NodeId>,
     /// Copying goes on up to the watermark. A replica that stopped as soon as it was within the
     /// execution slack would lose that block's messages with the next cut, and never catch up.
     pub is_copying: bool,
@@ -76,6 +78,7 @@ impl CatchUp {
         Self {
             shard,
             sibling_index: shard.to_index(),
+            avoided_snapshot_source: None,
             is_copying: false,
             has_reached_watermark: false,
             trailing_time: None,
@@ -185,7 +188,9 @@ impl CatchUp {
             return;
         }
         self.progress.lacking_siblings.insert(from);
-        if checkpoint_block >= first_block {
+        let is_preferred =
+            self.progress.snapshot_source.is_none() || self.avoided_snapshot_source != Some(from);
+        if checkpoint_block >= first_block && is_preferred {
             self.progress.snapshot_source = Some(from);
         }
         self.shorten_timeout(context);

@@ -88,7 +88,8 @@ impl Replica {
                 (self.first_read_error_time, self.open_time) = (None, context.now);
                 let mut open = OpenShard::new(shard, checkpoint.block);
                 open.record_watermark(&self.digest_poll, context)?;
-                open.catch_up.skip_siblings(self.failed_transfer_count);
+                open.catch_up.skip_siblings(self.transfers.failure_count);
+                open.catch_up.avoided_snapshot_source = self.transfers.avoided_source;
                 self.phase = Phase::Open(Box::new(open));
                 self.checkpoint = checkpoint;
             }
@@ -214,7 +215,12 @@ impl Replica {
                     SnapshotProgress::HistoryDiffers(block) => {
                         return Err(ShardError::Diverged(block));
                     }
-                    SnapshotProgress::Installed => self.unmatched_snapshot_count += 1,
+                    SnapshotProgress::Installed => {
+                        self.transfers.record_installation(transfer.get_source())
+                    }
+                    SnapshotProgress::SourceHasNoCheckpoint => {
+                        self.transfers.avoided_source = Some(transfer.get_source())
+                    }
                     _ => {}
                 }
                 if !transfer.handle_progress(receiver, progress, context) {
@@ -289,13 +295,13 @@ impl Replica {
     /// its turn, or without a snapshot, the replica's own data is the cause.
     fn handle_divergence(&mut self, block: BlockNumber, context: &mut Context) {
         let sibling_count = list_siblings(self.id, context).len();
-        if !(1..=sibling_count).contains(&self.unmatched_snapshot_count) {
+        if !(1..=sibling_count).contains(&self.transfers.unmatched_count) {
             context.stop_node(NodeError::Diverged { shard: self.id, block });
             return self.enter_phase(Phase::Diverged, context);
         }
         tracing::error!(shard = %self.id, %block, "a copied snapshot differs from the committed digest; asking another sibling");
         context.counters.digest_tie_count += 1;
-        self.failed_transfer_count += 1;
+        self.transfers.record_discard();
         self.checkpoint = CheckpointExtent::default();
         self.enter_phase(Phase::Discarding, context);
     }

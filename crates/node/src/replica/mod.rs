@@ -58,7 +58,7 @@ use self::shard::CheckpointExtent;
 pub use self::shard::RarePaths;
 pub(crate) use self::shard::{CutSource, Shard, ShardError, StepResult};
 use self::sibling_requests::SiblingRequests;
-use self::snapshot::SnapshotTransfer;
+use self::snapshot::{SnapshotTransfer, TransferHistory};
 use self::streams::Streams;
 use crate::NodeError;
 use crate::context::Context;
@@ -92,10 +92,7 @@ pub(crate) struct Replica {
     first_read_error_time: Option<MonotonicTime>,
     /// When the shard was last opened.
     open_time: MonotonicTime,
-    /// Each snapshot transfer that times out selects the next sibling as the source.
-    failed_transfer_count: usize,
-    /// The snapshots that were installed since the replica last matched a committed digest.
-    unmatched_snapshot_count: usize,
+    transfers: TransferHistory,
 }
 
 enum Phase {
@@ -141,8 +138,7 @@ impl Replica {
             handover_block: BlockNumber(0),
             first_read_error_time: None,
             open_time: context.now,
-            failed_transfer_count: 0,
-            unmatched_snapshot_count: 0,
+            transfers: TransferHistory::default(),
         }
     }
 
@@ -342,7 +338,7 @@ impl Replica {
             Phase::Receiving(transfer) => {
                 let is_continuing = transfer.request_chunk(context);
                 if !is_continuing {
-                    self.failed_transfer_count += 1;
+                    self.transfers.record_timeout(transfer.get_source());
                     self.enter_phase(Phase::Closed(context.now), context);
                 }
             }
@@ -429,7 +425,7 @@ impl Replica {
     fn release_verified_results(&mut self, context: &mut Context) {
         let Phase::Open(open) = &mut self.phase else { return };
         if open.has_matched() {
-            self.unmatched_snapshot_count = 0;
+            self.transfers.record_match();
         }
         let block = open.get_verified_block();
         open.held_answers.send_answers(block, context);

@@ -29,6 +29,41 @@ pub(super) struct SnapshotTransfer {
     request_count: u32,
 }
 
+/// The outcomes of a replica's transfers, which decide the source of the next one.
+#[derive(Default)]
+pub(super) struct TransferHistory {
+    /// Each timeout and each discard selects the next sibling.
+    pub failure_count: usize,
+    /// The source of the last snapshot that has not matched a committed digest, or of the last
+    /// transfer that timed out. A snapshot that no log continues is never found to be wrong.
+    pub avoided_source: Option<NodeId>,
+    /// Since the last match. A snapshot that extends an unmatched one does not count.
+    pub unmatched_count: usize,
+    has_unmatched_files: bool,
+}
+
+impl TransferHistory {
+    pub fn record_installation(&mut self, source: NodeId) {
+        self.avoided_source = Some(source);
+        self.unmatched_count +=
+            usize::from(!std::mem::replace(&mut self.has_unmatched_files, true));
+    }
+
+    pub fn record_timeout(&mut self, source: NodeId) {
+        self.avoided_source = Some(source);
+        self.failure_count += 1;
+    }
+
+    pub fn record_discard(&mut self) {
+        self.has_unmatched_files = false;
+        self.failure_count += 1;
+    }
+
+    pub fn record_match(&mut self) {
+        *self = Self { failure_count: self.failure_count, ..Self::default() };
+    }
+}
+
 pub(crate) type SnapshotResult = Result<(Box<SnapshotReceiver>, SnapshotProgress), StorageError>;
 
 impl SnapshotTransfer {
@@ -43,6 +78,10 @@ impl SnapshotTransfer {
             request_time: None,
             request_count: 0,
         }
+    }
+
+    pub fn get_source(&self) -> NodeId {
+        self.source
     }
 
     pub fn get_store(&self) -> &ShardStore {

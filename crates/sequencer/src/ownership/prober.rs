@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use mergeledger_protocol::archive::LedgerState;
 use mergeledger_types::MonotonicTime;
 
 use super::attempt::{HeadAttempt, HeadResult, Outcome};
@@ -25,6 +26,7 @@ pub(crate) struct ArchiveProber {
     /// The last recorded head, and when this node first saw it recorded.
     recorded_head: (u64, MonotonicTime),
     backoff_end_time: MonotonicTime,
+    is_awaiting_head: bool,
 }
 
 impl ArchiveProber {
@@ -33,6 +35,7 @@ impl ArchiveProber {
         if !context.has_archive || state.lineage.is_none() || state.ownership.end.is_some() {
             return;
         }
+        self.is_awaiting_head = state.ownership.get_ledger_state() == LedgerState::AwaitingHead;
         if self.recorded_head.0 != state.archive.head_number {
             self.recorded_head = (state.archive.head_number, context.now);
         }
@@ -61,8 +64,11 @@ impl ArchiveProber {
     /// Returns the message for the leader, if `result` is that of a probe with a finding.
     pub fn create_report(&self, now: MonotonicTime, result: &HeadResult) -> Option<Message> {
         let Ok(Outcome::Probed { lineage, seal }) = result.outcome else { return None };
+        let duration = now - result.start_time;
+        // A new leader's first cut waits for a slow archive, which only a halted ledger can ignore.
         let is_candidate =
-            now - result.start_time < MAX_ATTEMPT_AGE && now >= self.backoff_end_time;
-        (seal.is_some() || is_candidate).then_some(Message::ArchiveReached { lineage, seal })
+            (duration < MAX_ATTEMPT_AGE || self.is_awaiting_head) && now >= self.backoff_end_time;
+        let report = Message::ArchiveReached { lineage, seal, duration };
+        (seal.is_some() || is_candidate).then_some(report)
     }
 }

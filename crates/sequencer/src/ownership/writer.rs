@@ -26,9 +26,11 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(800);
 const WATCH_DURATION: Duration = ATTEMPT_INTERVAL.saturating_mul(2);
 /// A leader hands over once its attempts have failed for this long.
 const FAILURE_HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Or once none has ended for this long. An attempt has up to three times the requests of a probe,
-/// which counts only within `MAX_ATTEMPT_AGE`.
+/// Or once none has ended for this long, and for `STALL_PROBE_COUNT` times the successor's probe.
 const STALL_HANDOVER_TIMEOUT: Duration = MAX_ATTEMPT_AGE.saturating_mul(3);
+/// An attempt has up to three times the requests of a probe. The margin keeps the leadership from
+/// circling among equally slow nodes.
+const STALL_PROBE_COUNT: u32 = 5;
 
 pub(crate) struct HeadWriter {
     leadership: Leadership,
@@ -52,8 +54,8 @@ pub(crate) struct HeadWriter {
     /// When an attempt last reached the archive, or else when this leader started or resumed.
     contact_time: MonotonicTime,
     has_last_attempt_failed: bool,
-    /// When each other node last reported that it reaches the archive.
-    probe_times: BTreeMap<NodeId, MonotonicTime>,
+    /// When each other node last reported that it reaches the archive, and that probe's duration.
+    probe_times: BTreeMap<NodeId, (MonotonicTime, Duration)>,
 }
 
 impl HeadWriter {
@@ -100,9 +102,15 @@ impl HeadWriter {
     }
 
     /// `node` has read the newest head of this ledger's lineage.
-    pub fn handle_probe_report(&mut self, now: MonotonicTime, node: NodeId, seal: Option<Seal>) {
+    pub fn handle_probe_report(
+        &mut self,
+        now: MonotonicTime,
+        node: NodeId,
+        seal: Option<Seal>,
+        duration: Duration,
+    ) {
         self.end = self.end.or(seal.map(LedgerEnd::from));
-        self.probe_times.insert(node, now);
+        self.probe_times.insert(node, (now, duration));
     }
 
     pub fn is_archive_unusable(&self, context: &Context) -> bool {
@@ -115,8 +123,14 @@ impl HeadWriter {
 
     /// Returns the nodes that have just reached the archive, if this leader cannot use it.
     pub fn list_successors(&mut self, context: &Context) -> Vec<NodeId> {
-        self.probe_times.retain(|_, time| context.now - *time < MAX_ATTEMPT_AGE);
-        let nodes = self.probe_times.keys().copied();
+        self.probe_times.retain(|_, (time, _)| context.now - *time < MAX_ATTEMPT_AGE);
+        let is_faster = |duration: Duration| {
+            self.has_last_attempt_failed
+                || !context.has_archive
+                || context.now - self.contact_time >= duration.saturating_mul(STALL_PROBE_COUNT)
+        };
+        let probes = self.probe_times.iter().filter(|(_, (_, duration))| is_faster(*duration));
+        let nodes = probes.map(|(&node, _)| node);
         if self.is_archive_unusable(context) { nodes.collect() } else { Vec::new() }
     }
 

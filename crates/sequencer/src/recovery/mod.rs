@@ -297,7 +297,10 @@ impl Recovery {
             self.unused_ballot = None;
             let mut state = promises.get_mut(&plan.source?)?.final_state.take()?;
             let is_member = |node: &NodeId| state.config.find_node(*node).is_some();
-            state.lost_nodes.extend(lost_nodes.into_iter().filter(is_member));
+            state
+                .lost_nodes
+                .extend(lost_nodes.union(&plan.vacant_voters).copied().filter(is_member));
+            promises.retain(|node, _| !plan.vacant_voters.contains(node));
             let boot_nonces =
                 promises.iter().map(|(&node, p)| (node, p.status.boot_nonce)).collect();
             promises.retain(|_, promise| !promise.is_durable);

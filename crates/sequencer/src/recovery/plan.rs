@@ -2,7 +2,7 @@
 //!
 //! A committed entry is on a majority of some voter set in the newest log. If every voter of every
 //! such set has answered or is lost, and fewer than a majority have lost data, then an intact voter
-//! has the entry, and so the most recent log has it too.
+//! has the entry, and so the most recent log has it too. A [vacant](crate::vacancies) seat has no entry.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,7 @@ use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::NodeId;
 
 use super::blocker::{NodeList, RecoveryBlocker};
+use super::has_majorities;
 use super::witnesses::Witnesses;
 use crate::attestation::is_log_attested;
 use crate::marker::Marker;
@@ -28,6 +29,8 @@ pub(super) struct RecoveryPlan {
     pub participants: BTreeSet<NodeId>,
     /// The voters without an answer or a loss declaration, for which a handover makes up.
     pub omitted_voters: Vec<NodeId>,
+    /// They get no member in the new generation, even if they have promised.
+    pub vacant_voters: BTreeSet<NodeId>,
     /// A majority of each set must promise durably, so that every later attempt learns the ballot.
     pub voter_sets: Vec<Vec<NodeId>>,
     /// No node has ever followed the sequencer.
@@ -43,6 +46,8 @@ pub(super) struct VoterView<'a> {
     /// The final voters that have answered, in the order in which they may coordinate: the one
     /// with an unfinished attempt, and then by node.
     pub candidates: Vec<NodeId>,
+    /// The seats that stay vacant. `None` if the other voters that have answered are no majority.
+    vacant_voters: Option<BTreeSet<NodeId>>,
 }
 
 impl<'a> VoterView<'a> {
@@ -58,18 +63,36 @@ impl<'a> VoterView<'a> {
                 (vec![voters.clone()], voters)
             }
         };
-        let mut candidates: Vec<_> =
-            final_voters.into_iter().filter(|node| statuses.contains_key(node)).collect();
+        let vacant_voters = newest_log.map(|(_, log)| log.vacancies.possible.clone());
+        let vacant_voters = Some(vacant_voters.unwrap_or_default()).filter(|vacant| {
+            let is_counted = |node: &NodeId| statuses.contains_key(node) && !vacant.contains(node);
+            vacant.is_empty() || has_majorities(&voter_sets, is_counted)
+        });
+        // The coordinator becomes the first member of the new generation.
+        let is_candidate = |node: &NodeId| {
+            statuses.contains_key(node)
+                && vacant_voters.as_ref().is_none_or(|it| !it.contains(node))
+        };
+        let mut candidates: Vec<_> = final_voters.into_iter().filter(is_candidate).collect();
         let floor = newest_log.map(|(_, log)| log.ballot_floor).unwrap_or_default();
         let promised = statuses.values().map(|status| status.promised_ballot).max();
         if let Some(ballot) = promised.filter(|&ballot| ballot > floor) {
             candidates.sort_by_key(|node| statuses[node].boot_nonce != ballot.boot_nonce);
         }
-        Self { newest_log, voter_sets, candidates }
+        Self { newest_log, voter_sets, candidates, vacant_voters }
     }
 
     pub fn collect_voters(&self) -> BTreeSet<NodeId> {
         self.voter_sets.iter().flatten().copied().collect()
+    }
+
+    /// Yields the voters that have not answered, and may have entries that the others lack.
+    fn iter_awaited_voters(&self, statuses: &Statuses) -> impl Iterator<Item = NodeId> {
+        let mut voters = self.collect_voters();
+        if let Some((_, log)) = self.newest_log {
+            voters.retain(|node| !log.vacancies.certain.contains(node));
+        }
+        filter_awaited_nodes(statuses, voters)
     }
 }
 
@@ -135,7 +158,8 @@ pub(super) fn plan_recovery(
             .filter(|n| statuses.contains_key(n))
             .chain(source)
             .collect(),
-        omitted_voters: filter_awaited_nodes(statuses, view.collect_voters()).collect(),
+        omitted_voters: view.iter_awaited_voters(statuses).collect(),
+        vacant_voters: view.vacant_voters.clone().unwrap_or_default(),
         voter_sets: view.voter_sets.clone(),
         is_founding,
         voting_nodes: statuses.keys().copied().filter(|node| statuses[node].is_voting).collect(),
@@ -154,9 +178,9 @@ pub(super) fn check_voter_answers(
     let has_handover = attestations.clone().any(|list| list.len() > 1);
     let attestations: Vec<_> = attestations.flatten().copied().collect();
     let is_attested = view.newest_log.is_some_and(|(_, log)| is_log_attested(log, &attestations));
-    if let Some(awaited) =
-        NodeList::from_nodes(filter_awaited_nodes(statuses, voters.iter().copied()))
-        && !(has_handover && is_attested)
+    // An omitted voter would not learn that a vacancy has ended.
+    if let Some(awaited) = NodeList::from_nodes(view.iter_awaited_voters(statuses))
+        && !(has_handover && is_attested && view.vacant_voters.is_some())
     {
         let is_corrupt = |node: &NodeId| statuses.get(node).is_some_and(|s| !has_intact_log(s));
         let voters_without_log = NodeList::from_nodes(voters.iter().copied().filter(is_corrupt));

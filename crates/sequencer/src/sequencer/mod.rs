@@ -501,6 +501,7 @@ impl Sequencer {
             self.current_blocks.record_confirmation(time);
         }
         let delivered_version = self.follower.get_delivered_state().map(|(version, _)| version);
+        self.commands.finish_commands(context, delivered_version);
         self.current_blocks.finish_requests(context, delivered_version);
         self.current_blocks.poll(context, leader);
     }

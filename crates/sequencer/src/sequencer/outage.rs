@@ -1,5 +1,6 @@
 //! What a node does while it knows no leader: it joins the recovery, and learns revocations from logs.
 
+use mergeledger_protocol::config::CertificateRecord;
 use mergeledger_types::{BlockNumber, NodeId, Principal};
 
 use super::Sequencer;
@@ -18,6 +19,15 @@ impl Sequencer {
         let mut logs = statuses.values().filter_map(|status| status.log.as_ref());
         self.directory.get_revocations().contains_principal(principal)
             || logs.any(|log| log.revocations.contains_principal(principal))
+    }
+
+    /// Returns the record of an admin certificate with a scope, from the newest log that this node has
+    /// probed during the current outage.
+    pub fn find_scoped_admin(&self, principal: &Principal) -> Option<&CertificateRecord> {
+        let statuses = self.recovery.collect_statuses().into_values();
+        let logs = statuses.filter_map(|status| status.log.as_ref());
+        let records = &logs.max_by_key(|log| log.get_recency())?.scoped_admins;
+        records.iter().find(|record| record.get_principal() == *principal)
     }
 
     /// Returns whether the last update and the probed logs together have every committed revocation.

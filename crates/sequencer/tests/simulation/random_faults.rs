@@ -87,6 +87,25 @@ impl Scenario {
         self.heal_cluster();
     }
 
+    /// A voter is declared lost and then returns, while the disks of other nodes are unreliable.
+    fn run_returning_voter_round(&mut self) {
+        self.heal_cluster();
+        self.select_unreliable_nodes();
+        let cluster = &mut self.cluster;
+        let mut voters = cluster.list_voters();
+        voters.shuffle(&mut cluster.random);
+        let [lost_node, requester, ..] = voters[..] else { return };
+        cluster.crash_machine(lost_node);
+        cluster.run_for(from_secs(3));
+        _ = cluster.execute_command(requester, AdminCommand::DeclareNodeLost(lost_node));
+        cluster.run_for(from_secs(2));
+        for node in cluster.list_nodes() {
+            self.disk_copies.insert(node, cluster.get_machine(node).disk.create_deep_copy());
+        }
+        self.inject_faults();
+        self.heal_cluster();
+    }
+
     /// One node gets the disk of a copy of the cluster, amid the faults that destroy no data.
     fn run_wrong_directory_round(&mut self) {
         self.cluster.start_all_processes();
@@ -450,6 +469,16 @@ fn find_failures(default_count: u64, run_seed: fn(u64) -> u64) -> BTreeMap<u64, 
 #[test]
 fn keeps_one_history_and_recovers() {
     let failures = find_failures(150, |seed| run_seed(seed, |_| {}));
+    assert!(failures.is_empty(), "failures by seed: {failures:#?}");
+}
+
+#[test]
+fn keeps_one_history_when_a_lost_voter_returns() {
+    let failures = find_failures(60, |seed| {
+        let mut scenario = Scenario { can_resize: false, ..Scenario::new(seed, |_| {}) };
+        scenario.run_returning_voter_round();
+        scenario.cluster.trace_hash
+    });
     assert!(failures.is_empty(), "failures by seed: {failures:#?}");
 }
 

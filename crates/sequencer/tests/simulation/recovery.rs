@@ -100,6 +100,99 @@ fn any_node_accepts_a_loss_declaration_without_a_quorum() {
     cluster.wait_for_progress(from_secs(1));
 }
 
+/// Returns a cluster of three voters that commits, although `lost_node` is down and declared lost.
+fn launch_with_lost_voter(lost_node: NodeId) -> Cluster {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.crash_machine(lost_node);
+    cluster.wait_for_progress(from_secs(3));
+    cluster
+        .execute_command(cluster.get_leader(), AdminCommand::DeclareNodeLost(lost_node))
+        .unwrap();
+    cluster.run_for(from_millis(250));
+    cluster
+}
+
+/// newcomer-3
+#[test]
+fn loss_declaration_with_a_quorum_covers_every_later_recovery() {
+    let mut cluster = launch_with_lost_voter(NodeId(0));
+    let old_disk = cluster.get_machine(NodeId(1)).disk.create_deep_copy();
+    for nodes in [&[NodeId(1)][..], &[NodeId(2)], &[NodeId(1), NodeId(2)]] {
+        nodes.iter().for_each(|&node| cluster.crash_machine(node));
+        nodes.iter().for_each(|&node| cluster.start_process(node));
+        cluster.wait_for_progress(from_secs(10));
+    }
+    cluster.replace_disk(NodeId(1), old_disk);
+    cluster.start_process(NodeId(1));
+    cluster.wait_for_progress(from_secs(10));
+}
+
+#[test]
+fn loss_declaration_ends_when_the_node_votes_again() {
+    for returns_in_outage in [false, true] {
+        let mut cluster = launch_with_lost_voter(NodeId(0));
+        let old_disk = cluster.get_machine(NodeId(1)).disk.create_deep_copy();
+        if returns_in_outage {
+            cluster.crash_all_machines();
+        }
+        cluster.start_all_processes();
+        cluster.run_for(from_secs(5));
+        cluster.isolate_node(NodeId(2));
+        cluster.run_for(from_secs(3));
+        let block = cluster.checker.get_last_block();
+        cluster.run_for(from_secs(1));
+        assert!(cluster.checker.get_last_block() > block, "node 0 does not vote");
+        cluster.crash_all_machines();
+        cluster.replace_disk(NodeId(1), old_disk);
+        cluster.conditions.blocked_links.clear();
+        cluster.start_process(NodeId(1));
+        cluster.start_process(NodeId(2));
+        assert_halted(&mut cluster, "an answer from node 0");
+    }
+}
+
+#[test]
+fn declaration_of_a_running_voter_does_not_let_a_recovery_omit_it() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.execute_command(NodeId(1), AdminCommand::DeclareNodeLost(NodeId(0))).unwrap();
+    cluster.run_for(from_secs(2));
+    cluster.crash_all_machines();
+    cluster.start_process(NodeId(1));
+    cluster.start_process(NodeId(2));
+    assert_halted(&mut cluster, "an answer from node 0");
+}
+
+/// Node 2 promises, but cannot store the new generation, and later supplies the newest log.
+#[test]
+fn recovery_gives_no_vote_to_a_lost_voter_that_has_returned() {
+    let mut cluster = launch_with_lost_voter(NodeId(0));
+    let old_disk = cluster.get_machine(NodeId(1)).disk.create_deep_copy();
+    cluster.crash_all_machines();
+    let disk = &cluster.get_machine(NodeId(2)).disk;
+    disk.set_capacity_bytes(disk.get_used_bytes());
+    cluster.start_all_processes();
+    cluster.run_for(from_secs(20));
+    let block = cluster.checker.get_last_block();
+    cluster.crash_all_machines();
+    cluster.get_machine(NodeId(2)).disk.set_capacity_bytes(u64::MAX);
+    cluster.replace_disk(NodeId(1), old_disk);
+    cluster.start_process(NodeId(1));
+    cluster.start_process(NodeId(2));
+    cluster.wait_for_progress(from_secs(10));
+    assert!(cluster.checker.get_last_block() > block);
+}
+
+#[test]
+fn lost_voter_that_has_returned_replaces_another_lost_one() {
+    let mut cluster = launch_with_lost_voter(NodeId(0));
+    cluster.crash_machine(NodeId(1));
+    cluster.start_process(NodeId(0));
+    cluster.run_for(from_secs(5));
+    assert_halted(&mut cluster, "an answer from node 1");
+    cluster.execute_command(NodeId(2), AdminCommand::DeclareNodeLost(NodeId(1))).unwrap();
+    cluster.wait_for_progress(from_secs(10));
+}
+
 #[test]
 fn loss_declaration_expires_in_a_long_outage() {
     let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));

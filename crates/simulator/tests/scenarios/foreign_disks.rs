@@ -188,11 +188,12 @@ fn wrong_snapshot_is_discarded_and_the_other_sibling_is_asked() {
 
 /// snapshots-1
 #[test]
-#[should_panic(expected = "waiting until every node has recovered")]
-fn known_bug_stale_snapshot_is_replaced_by_that_of_the_other_sibling() {
-    let mut parameters = create_short_log_parameters(1);
-    parameters.set_min_block_interval(Duration::from_millis(20));
-    copy_beside_foreign_source(&mut Ledger::new(parameters, 1));
+fn stale_snapshot_is_replaced_by_that_of_the_other_sibling() {
+    for seed in 0..4 {
+        let mut parameters = create_short_log_parameters(seed);
+        parameters.set_min_block_interval(Duration::from_millis(20));
+        copy_beside_foreign_source(&mut Ledger::new(parameters, seed));
+    }
 }
 
 /// No foreign block is at or below the watermark, so the node would match the committed digest.

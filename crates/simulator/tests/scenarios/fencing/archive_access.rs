@@ -1,5 +1,7 @@
 //! One copy owns the ledger, whichever node lacks the archive.
 
+use mergeledger_protocol::client::Request;
+
 use super::*;
 
 const SEAL: Seal = Seal::Restored { block: BlockNumber(1), cluster_id: ClusterId(2) };
@@ -103,6 +105,44 @@ fn restart_commits_whichever_node_lacks_the_archive() {
         }
         ledger.apply_to_all_nodes(NodeAction::CutPower);
     });
+}
+
+/// heads-7
+#[test]
+fn restart_commits_beside_a_slow_archive_whichever_node_lacks_it() {
+    let ledger = &mut Ledger::new(create_parameters(0), 0);
+    wait_for_new_head(ledger, TIMEOUT);
+    for node in ledger.cluster.list_nodes() {
+        ledger.apply_to_all_nodes(NodeAction::CutPower);
+        for other in ledger.cluster.list_nodes() {
+            apply_archive_action(
+                ledger,
+                ArchiveAction::SetNodeDelay(other, Duration::from_secs(3)),
+            );
+        }
+        apply_archive_action(ledger, ArchiveAction::DisconnectNode(node));
+        ledger.apply_to_all_nodes(NodeAction::Start);
+        wait_for_new_head(ledger, TIMEOUT * 2);
+        apply_archive_action(ledger, ArchiveAction::Heal);
+    }
+}
+
+/// onset-1. The command commits while the recovered ledger awaits a head.
+#[test]
+fn command_is_answered_only_by_a_node_whose_configuration_has_it() {
+    let ledger = &mut Ledger::new(create_parameters(0), 0);
+    wait_for_new_head(ledger, TIMEOUT);
+    let cluster = &mut ledger.cluster;
+    cluster.apply_action(STOP_ARCHIVE);
+    for action in [NodeAction::Kill, NodeAction::Start] {
+        [2, 3].into_iter().for_each(|node| cluster.apply_to_node(NodeId(node), action));
+    }
+    let mut send_request = |request| cluster.send_requests(vec![(NodeId(1), request)]).remove(0);
+    let command = AdminCommand::SetIndexer { address: Some("indexer:1".into()) };
+    assert_eq!(send_request(Request::Administer(command)), None);
+    cluster.apply_action(Action::Archive(ArchiveAction::Heal));
+    cluster.wait_until_healthy();
+    assert_eq!(cluster.get_config().indexers.iter().count(), 1);
 }
 
 /// The only node with the archive is no voter, so no handover reveals the seal.
