@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AccountSet, Action, Actions, Body, BodyView, Leg, Legs, Namespace, Operation,
-    ParentState, PaymentId, RefusalReason, Role, Settlement, SettlementAction,
+    ParentLeg, ParentState, PaymentId, RefusalReason, Role, Settlement, SettlementAction,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -179,6 +179,26 @@ impl Scope {
 
     /// The part of [`Self::plan_settlement`] that depends on no remainder.
     pub fn check_settlement(
+        &self,
+        state: &ParentState,
+        settlement: &Settlement,
+        now_micros: u64,
+    ) -> Result<(), RefusalReason> {
+        use RefusalReason::{AccountNotPermitted, ExceedsPayment, InvalidPayee};
+        let is_own_leg = |leg: &ParentLeg| self.debit_accounts.contains(leg.source);
+        match self.check_settlement_under_rules_5(state, settlement, now_micros) {
+            // Both precede the permission, and depend on whether the payee is the leg's hidden source.
+            Err(InvalidPayee | ExceedsPayment)
+                if state.hold.is_none() && !state.legs.iter().all(is_own_leg) =>
+            {
+                Err(AccountNotPermitted)
+            }
+            result => result,
+        }
+    }
+
+    /// Permits the same settlements as [`Self::check_settlement`]. Digests cover the reasons too.
+    pub fn check_settlement_under_rules_5(
         &self,
         state: &ParentState,
         settlement: &Settlement,

@@ -66,8 +66,18 @@ impl Scope {
                     // The record has the parent's values only where it inherits them.
                     state.code = settlement.code.unwrap_or(state.code);
                     state.reference = settlement.reference.unwrap_or(state.reference);
-                    for leg in &mut state.legs {
-                        if !(can_read_payee || self.can_read_any([leg.source, leg.payer])) {
+                    let moved_legs = stored.actual_legs.as_deref().unwrap_or_default();
+                    for (index, leg) in state.legs.iter_mut().enumerate() {
+                        // A capture's first leg can move between two accounts that its payer cannot read.
+                        let is_shown_to_payer = index > 0
+                            || !settlement.parent.is_settlement()
+                            || moved_legs
+                                .iter()
+                                .any(|it| (it.from, it.to) == (leg.source, leg.payer));
+                        if !(can_read_payee
+                            || self.can_read_account(leg.source)
+                            || is_shown_to_payer && self.can_read_account(leg.payer))
+                        {
                             *leg = ParentLeg::HIDDEN;
                         }
                     }
@@ -212,11 +222,7 @@ impl Scope {
     }
 
     fn can_read_leg(&self, leg: &Leg) -> bool {
-        self.can_read_any([leg.from, leg.to])
-    }
-
-    fn can_read_any(&self, accounts: [AccountId; 2]) -> bool {
-        accounts.into_iter().any(|account| self.can_read_account(account))
+        self.can_read_account(leg.from) || self.can_read_account(leg.to)
     }
 }
 

@@ -48,6 +48,7 @@ mod resources;
 mod restore_chains;
 mod rotation;
 mod scope_boundaries;
+mod scope_isolation;
 mod scopes;
 mod scrub;
 mod session_reads;

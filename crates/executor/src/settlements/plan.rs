@@ -71,9 +71,13 @@ impl PlanInput<'_> {
     ) -> Result<Legs, RefusalReason> {
         let settlement = get_settlement(self.worklist, position);
         match find_scope(self.actors, self.worklist, position) {
-            Some(scope) => scope.plan_settlement(state, settlement, self.timestamp_micros),
-            None => state.plan_settlement(settlement, self.timestamp_micros),
+            Some(scope) if self.options.rules_version < RulesVersion::PROTOCOL_6 => {
+                scope.check_settlement_under_rules_5(state, settlement, self.timestamp_micros)?
+            }
+            Some(scope) => scope.check_settlement(state, settlement, self.timestamp_micros)?,
+            None => {}
         }
+        state.plan_settlement(settlement, self.timestamp_micros)
     }
 }
 
@@ -280,9 +284,8 @@ impl SettlementPlan {
             (Reservations::new(&state, timestamp_micros), self.members.len());
         for &mut position in positions {
             let settlement = get_settlement(worklist, position);
-            let permission = find_scope(actors, worklist, position).map_or(Ok(()), |scope| {
-                scope.plan_settlement(&state, settlement, timestamp_micros).map(drop)
-            });
+            let permission = find_scope(actors, worklist, position)
+                .map_or(Ok(()), |_| input.plan_permitted_legs(&state, position).map(drop));
             match permission.and_then(|()| reservations.admit_settlement(settlement)) {
                 Ok((admission, legs)) => {
                     let (age, mut void_link) = (worklist.get_item(position).age, 0);

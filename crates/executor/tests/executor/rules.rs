@@ -397,3 +397,59 @@ fn reader_of_a_fee_gets_no_detail_of_the_captured_hold() {
     };
     assert_eq!(filter_capture(60, 10, false), filter_capture(90, 20, true));
 }
+
+/// scopes-18. Account 2 pays, and account 0 forwards that money in a capture whose fee is then refunded.
+#[test]
+fn record_of_a_settlement_has_no_hidden_detail_of_its_parent() {
+    let filter_refund = |payee, code| {
+        let mut row = create_scoped_row();
+        let creation = build_creation(3, ASSET, Limits::default());
+        row.execute_block(&[build_operation(1, creation), build_operation(2, build_mint(2, 9))]);
+        let payment = build_operation(3, build_payment(2, 0, 9));
+        let fee = Leg { from: AccountId(0), to: AccountId(2), amount: 1, asset: ASSET };
+        let (portion, to) = (LegPortion::default(), Some(AccountId(payee)));
+        let extra_legs = [fee].into_iter().collect();
+        let action =
+            SettlementAction::Capture { portion, to, extra_legs, release_remainder: false };
+        let capture =
+            Settlement { code: Some(code), ..Settlement::new(payment.id, PaymentId(1), action) }
+                .into_operation();
+        let action =
+            SettlementAction::Refund(vec![LegPortion { leg_index: Some(1), amount: None }]);
+        let refund =
+            Settlement { code: Some(1), ..Settlement::new(capture.id, PaymentId(1), action) }
+                .into_operation();
+        let id = refund.id;
+        for operation in [payment, capture, refund] {
+            row.execute_block(&[operation]);
+        }
+        row.scopes[0].filter_record(row.history[&id].clone()).unwrap()
+    };
+    assert_eq!(filter_refund(1, 7), filter_refund(3, 7));
+    assert_eq!(filter_refund(1, 7), filter_refund(1, 8));
+}
+
+/// scopes-19. Account 0 has refunded leg 0, which is hidden, and the scope guesses who was paid.
+#[test]
+fn refusal_of_a_capture_does_not_depend_on_the_account_of_a_hidden_leg() {
+    for (version, expected) in [
+        (RulesVersion::WALLET, [ExceedsPayment, AccountNotPermitted]),
+        (RulesVersion::LATEST, [AccountNotPermitted; 2]),
+    ] {
+        let mut row = create_scoped_row().use_rules_version(version);
+        row.execute_block(&[build_operation(2, build_mint(2, 1))]);
+        let payment = build_operation(1, build_transfer(&[(1, 0, 7), (2, 0, 1)]));
+        let action = SettlementAction::Refund(Vec::new());
+        let refund = Settlement::new(payment.id, PaymentId(1), action).into_operation();
+        let parent = refund.id;
+        row.execute_block(&[payment]);
+        row.execute_block(&[refund]);
+        for (payee, reason) in (0..).zip(expected) {
+            let action = SettlementAction::create_capture(AccountId(payee), None);
+            row.actors = vec![ActorId(1)];
+            let report = row
+                .execute_block(&[Settlement::new(parent, PaymentId(1), action).into_operation()]);
+            assert_eq!(report.results, [expect_refusal(reason, None)], "{version:?}");
+        }
+    }
+}
