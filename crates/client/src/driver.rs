@@ -36,11 +36,16 @@ pub struct Driver {
 pub struct CoreSnapshot {
     pub config: Arc<ClusterConfig>,
     pub newest_block: Option<BlockNumber>,
+    pub has_announced_config: bool,
 }
 
 impl CoreSnapshot {
     fn new(core: &ClientCore) -> Self {
-        Self { config: Arc::clone(core.get_config()), newest_block: core.get_newest_block() }
+        Self {
+            config: Arc::clone(core.get_config()),
+            newest_block: core.get_newest_block(),
+            has_announced_config: core.has_announced_config(),
+        }
     }
 }
 
@@ -254,6 +259,7 @@ impl Driver {
     fn publish_snapshot(&self, core: &ClientCore) {
         let snapshot = self.read_snapshot();
         if snapshot.newest_block != core.get_newest_block()
+            || snapshot.has_announced_config != core.has_announced_config()
             || !Arc::ptr_eq(&snapshot.config, core.get_config())
         {
             drop(snapshot);

@@ -141,7 +141,7 @@ pub(crate) async fn verify_token(
     tokens: &TokenCache,
     secret_hash: [u8; 32],
 ) -> Result<(), Problem> {
-    tokens.recheck_token(&secret_hash).await?.then_some(()).ok_or_else(create_invalid_token_problem)
+    tokens.find_caller(&secret_hash).await?.map(drop).ok_or_else(create_invalid_token_problem)
 }
 
 fn create_invalid_token_problem() -> Problem {

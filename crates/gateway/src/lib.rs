@@ -39,7 +39,6 @@ mod tasks;
 mod token;
 mod token_cache;
 mod token_fetcher;
-mod token_lease;
 mod token_shares;
 
 use std::sync::Arc;

@@ -108,14 +108,6 @@ impl TokenCache {
         Ok(self.read_snapshot(secret_hash).1)
     }
 
-    /// Returns whether a token that [`Self::find_caller`] accepted for a request is still valid.
-    pub async fn recheck_token(&self, secret_hash: &[u8; 32]) -> Result<bool, ClientError> {
-        match self.fetcher.confirm_token(secret_hash).await {
-            Some(is_valid) => Ok(is_valid),
-            None => Ok(self.find_caller(secret_hash).await?.is_some()),
-        }
-    }
-
     /// Fetches the tokens unless their lease is still valid.
     pub async fn ensure_lease(&self) -> Result<(), ClientError> {
         let fetch_time = self.table.lock_snapshot().fetch_time;
@@ -152,13 +144,8 @@ impl CallerTable {
         self.pending_write_count.load(SeqCst) > 0
     }
 
-    /// Closes the callers of revoked tokens, and only then lets the client send until `expiry_time`.
-    pub fn install_tokens(
-        &self,
-        config: &ClusterConfig,
-        fetch_time: Instant,
-        expiry_time: Instant,
-    ) {
+    /// Closes the callers of revoked tokens, and only then lets the client send under the new lease.
+    pub fn install_tokens(&self, config: &ClusterConfig, fetch_time: Instant) {
         // The handlers read actors and indexers from the client's configuration.
         self.client.install_config(config);
         let actors = config.audit_log.actors.iter_actors();
@@ -182,7 +169,7 @@ impl CallerTable {
             TokenSnapshot { fetch_time: Some(fetch_time), callers: callers.collect() };
         let revoked_callers = std::mem::replace(&mut *snapshot, new_snapshot).callers;
         revoked_callers.values().for_each(|caller| caller.client.close_caller());
-        self.client.set_submission_lease(expiry_time);
+        self.client.set_submission_lease(fetch_time + TOKEN_LEASE);
     }
 
     fn create_caller(&self, secret_hash: [u8; 32]) -> Caller {

@@ -17,7 +17,6 @@ use tokio::time::{sleep, timeout};
 use crate::limits::TOKEN_LEASE;
 use crate::shared_call::SharedCall;
 use crate::token_cache::CallerTable;
-use crate::token_lease::TokenLease;
 
 /// Bounds the load that requests with unknown tokens can put on the cluster.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,7 +26,6 @@ pub(crate) const RENEWAL_AGE: Duration = TOKEN_LEASE.checked_div(2).unwrap();
 pub(crate) struct TokenFetcher {
     client: Client,
     clock: LedgerClock,
-    lease: TokenLease,
     fetches: SharedCall<Result<(), ClientError>>,
     tables: Mutex<Vec<Arc<CallerTable>>>,
     write_signal: Notify,
@@ -62,9 +60,9 @@ impl TokenFetcher {
     }
 
     fn new(client: Client) -> Arc<Self> {
-        let (lease, fetches, tables, write_signal) = Default::default();
+        let (fetches, tables, write_signal) = Default::default();
         let clock = LedgerClock::new(client.clone());
-        Arc::new(Self { client, clock, lease, fetches, tables, write_signal })
+        Arc::new(Self { client, clock, fetches, tables, write_signal })
     }
 
     /// Each later fetch updates `table`.
@@ -93,18 +91,9 @@ impl TokenFetcher {
         self.write_signal.notify_one();
     }
 
-    /// Returns whether the token is valid, or `None` if only a fetch can decide that.
-    pub async fn confirm_token(&self, secret_hash: &[u8; 32]) -> Option<bool> {
-        self.lease.confirm_config().await.then(|| {
-            (self.client.get_cached_config().tokens.iter())
-                .any(|it| it.secret_hash == *secret_hash && !self.is_expired(&it.get_scope()))
-        })
-    }
-
     async fn serve_requests(&self) {
         tokio::join!(
             self.fetches.serve_requests(MIN_FETCH_INTERVAL, |time| self.update_tables(time)),
-            self.lease.serve_confirmations(|| self.client.get_quorum_config()),
             self.renew_periodically(),
         );
     }
@@ -120,16 +109,15 @@ impl TokenFetcher {
     }
 
     async fn update_tables(&self, fetch_time: Instant) -> Result<(), ClientError> {
-        // Without the barrier, a lagging or isolated node could renew the lease with old tokens.
-        let barrier_read = self.client.get_current_config();
-        let (config, expiry_time) =
-            self.lease.fetch_config(barrier_read, self.client.get_quorum_config()).await?;
+        // Without the barrier, a lagging or isolated node could renew the lease with old tokens. The lease
+        // starts at `fetch_time`, because a reply can be of any age after a pause or a delay in the network.
+        let config = self.client.get_confirmed_config().await?;
         let mut scopes = config.tokens.iter().filter_map(|token| token.scope.as_ref());
         if scopes.any(|scope| scope.expires_at_micros.is_some()) {
             self.clock.synchronize_time().await?;
         }
         let tables = self.lock_tables().clone();
-        tables.iter().for_each(|table| table.install_tokens(&config, fetch_time, expiry_time));
+        tables.iter().for_each(|table| table.install_tokens(&config, fetch_time));
         Ok(())
     }
 

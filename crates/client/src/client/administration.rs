@@ -46,6 +46,16 @@ impl Client {
         Ok(())
     }
 
+    /// Returns a configuration with every change that was committed before the call. It waits for no cut
+    /// and no disk, and takes one request unless the configuration has changed.
+    #[doc(hidden)]
+    pub async fn get_confirmed_config(&self) -> Result<Arc<ClusterConfig>, ClientError> {
+        // A node answers a barrier once it has the leader's configuration, which its frame then announces.
+        self.fetch_current_block().await?;
+        let snapshot = self.handle.drivers.get_first_driver().read_snapshot().clone();
+        if snapshot.has_announced_config { Ok(snapshot.config) } else { self.get_config().await }
+    }
+
     /// Returns the status of a node that has received the cut of `block`.
     pub(crate) async fn wait_for_cut(&self, block: BlockNumber) -> Result<NodeStatus, ClientError> {
         match self.await_response(|core, now| core.wait_for_cut(now, block)).await? {
@@ -144,10 +154,6 @@ impl Client {
             if find_revoked_token(&config) != revoked_token {
                 break;
             }
-        }
-        if matches!(command, AdminCommand::RevokeToken { .. }) {
-            // In a slow cluster, a gateway reads the tokens from a majority of the voters.
-            return self.wait_for_voter_quorum(self.get_config().await?.version).await;
         }
         if matches!(command, AdminCommand::DeclareNodeLost(_)) {
             let request = Request::AdministerAt { command, base_version: config.version };

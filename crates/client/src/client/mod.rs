@@ -9,10 +9,9 @@ mod reserved_ids;
 mod settlements;
 mod shared_read;
 mod submissions;
-mod voter_quorum;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mergeledger_protocol::client::{Answer, BlockSelector, Query, Request, Response};
@@ -61,8 +60,6 @@ struct Handle {
     feed_cache: FeedCache,
     block_times: BlockTimeCache,
     config_read: SharedRead,
-    /// The sequencer's voters in the last status that a quorum read has received.
-    known_voters: Mutex<Vec<NodeId>>,
 }
 
 impl Drop for Handle {
@@ -103,7 +100,6 @@ impl Client {
             feed_cache: FeedCache::new(),
             block_times: BlockTimeCache::default(),
             config_read: SharedRead::default(),
-            known_voters: Mutex::default(),
         };
         Ok(Self::from_handle(Arc::new(handle), Arc::new(scope), ActorId::NONE))
     }

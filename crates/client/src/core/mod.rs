@@ -447,6 +447,11 @@ impl ClientCore {
         self.dispatcher.router.get_config()
     }
 
+    /// Returns whether the configuration is as new as any frame has announced.
+    pub(crate) fn has_announced_config(&self) -> bool {
+        self.get_config().version >= self.announced_config_version
+    }
+
     /// Has no effect unless `config` is newer than the one in use.
     pub(crate) fn install_config(&mut self, now: MonotonicTime, config: &ClusterConfig) {
         session::install_config(&mut self.dispatcher, config);

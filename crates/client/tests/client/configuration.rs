@@ -173,43 +173,43 @@ async fn idle_client_learns_of_added_nodes_while_a_lagging_node_answers_its_ping
 }
 
 #[tokio::test]
-async fn quorum_config_has_a_change_that_the_preferred_node_lacks() {
+async fn confirmed_config_has_a_change_that_the_preferred_node_lacks() {
     let server = FakeServer::start().await;
     let client = server.connect_client().await;
     freeze_first_node(&server, Fault::LeaderUnreachable);
     server.lock_cluster().config.version += 1;
     server.stop_node(NodeId(2));
-    let config = client.get_quorum_config().await.unwrap();
-    assert_eq!(config.version, server.lock_cluster().config.version);
+    for _ in 0..2 {
+        let config = client.get_confirmed_config().await.unwrap();
+        assert_eq!(config.version, server.lock_cluster().config.version);
+        server.lock_cluster().config.version += 1;
+    }
 }
 
+/// feeds-5. Two of three voters can agree on an old configuration, after one of them was replaced.
 #[tokio::test]
-async fn quorum_config_needs_a_majority_of_registered_voters() {
+async fn confirmed_config_is_not_that_of_an_outdated_majority() {
     let server = FakeServer::start().await;
     let client = server.connect_client().await;
-    server.stop_node(NodeId(2));
-    server.lock_cluster().faults.insert(NodeId(3), Fault::Starting);
-    let read = client.get_quorum_config().shared();
+    server.stop_node(NodeId(3));
+    freeze_first_node(&server, Fault::LeaderUnreachable);
+    {
+        let mut cluster = server.lock_cluster();
+        let config = cluster.config.clone();
+        cluster.stale_configs.insert(NodeId(2), config);
+        cluster.faults.insert(NodeId(2), Fault::LeaderUnreachable);
+        cluster.config.version += 1;
+    }
+    let read = client.get_confirmed_config().shared();
     assert_pending(&server, read.clone()).await;
-    server.lock_cluster().faults.clear();
-    read.await.unwrap();
-}
-
-#[tokio::test]
-async fn revocation_of_a_token_waits_for_a_majority_of_the_voters() {
-    let server = FakeServer::start().await;
-    let client = server.connect_client().await;
-    let config = server.lock_cluster().config.clone();
-    server.lock_cluster().stale_configs.extend([2, 3].map(|id| (NodeId(id), config.clone())));
-    let revocation = client.administer(AdminCommand::RevokeToken { name: "shop".into() }).shared();
-    assert_pending(&server, revocation.clone()).await;
     server.lock_cluster().stale_configs.remove(&NodeId(2));
-    revocation.await.unwrap();
+    server.lock_cluster().faults.remove(&NodeId(2));
+    assert_eq!(read.await.unwrap().version, server.lock_cluster().config.version);
 }
 
 async fn assert_pending(server: &FakeServer, call: impl Future) {
     tokio::select! {
-        _ = call => panic!("the call has returned without a majority of the voters"),
+        _ = call => panic!("the call has returned without a barrier"),
         () = server.wait_for_blocks(20) => {}
     }
 }
