@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** For slow clusters, the fix of [clients-12](bug-clients-12-revoked-token-pays-minutes-later.md) granted at least 750 ms from the processing of the reply, whatever its age.
 
-**Fix.** A lease starts before a request, never at a reply (`gateway/src/token_lease.rs`). That is the barrier, so one delayed fetch grants nothing. Only from the second slow fetch in a row is it
+**Fix.** A lease starts before a request, never at a reply (`gateway/src/token_fetcher.rs`). That is the barrier, so one delayed fetch grants nothing. Only from the second slow fetch in a row is it
 the request for the configuration, which follows the barrier.
 
 **Tests.** `one_delayed_fetch_grants_no_lease` and `lease_in_a_slow_cluster_starts_between_the_barrier_and_the_last_request` fail with the old formula.

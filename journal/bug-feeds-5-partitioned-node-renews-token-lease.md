@@ -21,5 +21,18 @@ In that of leads-5, HTTP payments took 13 to 18 s, within their earlier range.
 
 **Cost.** While fetches take over 1 s, a gateway sends no payments unless a majority of the voters answer it within 1 s. `token revoke` reports an unknown outcome if it cannot reach a majority itself.
 
-**Outside the fix,** from reading the code. `token revoke` of 0.3.0 does not wait for the majority. And if a voter is replaced during the revocation, the two majorities need not intersect.
-In either case, a stale answer needs a majority of voters that have heard a leader recently, and still lack the revocation over 1 s after its commit.
+## The remainder, and the second fix
+
+**The remainder,** from reading the code. If a voter was replaced during the revocation, the two majorities needed not intersect. Two voters of the old set that lacked both changes could then renew the lease.
+
+**Fix.** The read of a majority existed because a barrier was a log entry. [It no longer is](barriers.md), and a node answers one only once it has the leader's configuration.
+So every lease now starts before one barrier (`Client::get_confirmed_config`). The fetch waits for no cut, and asks for the configuration only if the barrier's frame announces a newer one.
+The read of a majority, the detection of slow fetches and the revocation's wait for the voters are deleted, with their tests above.
+
+**A mistake on the way.** The client first published the announced version only together with a new block, so a gateway could miss a change. Three cluster tests of tokens failed on it.
+
+**Cost.** A fetch takes one request instead of three. But HTTP payments now need a barrier below 1 s, where a majority's answers in that time sufficed.
+A barrier takes up to two round trips between voters, so the limit for those falls from about 1 s to about 0.5 s, by reasoning.
+The system tests with fsyncs of 1.5 s and with a gateway 400 ms away passed in one run each, on two cores instead of three.
+
+**Tests.** `confirmed_config_is_not_that_of_an_outdated_majority` and `confirmed_config_has_a_change_that_the_preferred_node_lacks`, on the client's fake cluster. The remainder was never reproduced on processes.

@@ -23,7 +23,6 @@ A linked ID is the remainder of a bug whose main cause is fixed.
 
 | ID | Trigger | Effect |
 | --- | --- | --- |
-| [feeds-5](bug-feeds-5-partitioned-node-renews-token-lease.md) | A voter is replaced during `token revoke`, fetches are slow, and a majority lacks the revocation for over 1 s. | A gateway can accept the token after the command has returned. |
 | [clients-12](bug-clients-12-revoked-token-pays-minutes-later.md) | A token is revoked after its operation was sent to a node. | The operation can still commit. |
 | listed-17 | Somebody can read the archive, or has a certificate from before 0.5.0. | Every payment and balance is unencrypted. Such a certificate never expires. |
 | [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md) | A caller makes any number of refused settlements of one payment. | All are stored. Only those that 0.5.0 has indexed are still read for each new key of that family. |

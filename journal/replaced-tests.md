@@ -278,3 +278,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `known_bug_row_with_an_edited_parent_is_found_without_its_results_file` | Renames the file, because `--results /dev/null` no longer hides the edit. | As strict. The former trigger is an ordinary test. |
 | `every_command_needs_exactly_its_actions_and_ranges` | An import no longer needs its accounts in the read ranges (readers-4). | As strict: the test now requires its success without them. |
 | The tests of newcomer-1 and -3, reports-22, scopes-2 and -15, migration-5, clocks-2 and -13, heads-7 and snapshots-1 | No longer expected failures. That of clocks-13 no longer accepts an exit, and that of snapshots-1 has four seeds. | Stricter, with the same faults and limits. |
+| The two `quorum_config_*` tests, `revocation_of_a_token_waits_for_a_majority_of_the_voters`, and the four unit tests of `token_lease.rs` | Replaced by two `confirmed_config_*` tests, because every lease now starts before a barrier (feeds-5). | Stricter about an outdated majority. The other five tested deleted code. No unit test checks any longer that a lease starts before its request. |
