@@ -1,6 +1,6 @@
 # clients-12: A revoked token's payment is submitted 67 s after `token revoke` returned
 
-Status: fixed
+Status: fixed for gateways; open for an operation that a node has accepted
 
 **Found by** the tester `clients`, a model acting as a tester.
 
@@ -27,7 +27,14 @@ The result is unknown and not 401, because an earlier attempt may commit.
 
 **Not built.** Ending all pending operations when the lease expires is simpler, but every slow election would have made them unknown.
 
-**Outside the fix.** A node does not know tokens, so an operation that was sent before the revocation may commit after it.
+**Outside the fix.** A node checks a credential when it accepts an operation. If the shard then lacks a majority, the entry is cut after the revocation has returned, and commits.
+`known_bug_accepted_payment_does_not_commit_after_its_revocation` shows that in the simulator, with a certificate. A token's operation takes the same path.
+
+| Option, compared by reasoning | Result |
+| --- | --- |
+| `revoke` waits until every accepted entry is decided | It could not finish while a shard is halted, which `token_is_revoked_while_a_lost_shard_halts_the_ledger_*` requires. |
+| The writer drops the entry | A sibling may have it, and a new epoch then certifies it. |
+| An actor records the first block after its revocation, and execution skips its operations from that block on | This would work. It changes the sequencer's state, the block rules, the deferred queue and the writer's handling of skipped operations. **It was not attempted.** |
 
 **Without the fix.** Two tests of `callers.rs` fail without the client's lease, and the cluster test fails if the gateway closes no caller. All three of `callers.rs` passed if
 `close_caller` left pending operations queued; the new `closing_a_caller_drops_its_queued_operation` fails then. No test is known to fail if the gateway sets no lease:

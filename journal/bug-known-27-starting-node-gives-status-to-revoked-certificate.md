@@ -1,6 +1,6 @@
 # known-27: A starting node gives its status and configuration to a certificate whose revocation it missed
 
-Status: fixed for account data
+Status: fixed for account data; no fix exists for the rest
 
 **Found by** the review in [library-assumptions.md](library-assumptions.md).
 
@@ -21,6 +21,8 @@ certificate. The node's disk and inputs are the same in both, so its answer is t
 configuration to send `declare-lost`. Only a revocation that waited for every node would avoid this, and it could not finish while one is down.
 
 Such a certificate gets health, traces and configuration, which for an admin includes the tokens' hashes, and can start a restore on an empty node. It gets no payment or command.
+The hashes are of 256-bit random secrets, and no request accepts one in place of its token. An empty node has no revocation at all, so the same argument covers its restore.
+The expected failure is `known_bug_partitioned_node_gives_a_revoked_certificate_no_configuration`.
 
 **Account data (0.5.0).** This entry claimed that it got no ledger data. That was wrong: a running node's status listed the IDs and demanded amounts of its ten hottest accounts.
 A status now has them only under the 2 s revocation lease that reads need. It never waits for the lease, so the first `status` after an idle time may lack them, and `status --watch` has them from its next refresh.

@@ -17,4 +17,9 @@ In three alternating runs of the test on a busy machine, the batch after 60,000 
 
 **The rest.** One lookup was still linear in its family, until history [indexed settlements by ID and by parent](bug-rules-1-large-family-halts-ledger.md).
 
+**Why refusals have no bound.** A refusal is final for its key, so it must be stored, like that of any payment. Refusing further keys without a record after some count would let anyone who can freeze or fill a payee block that payment's refunds for good.
+It would also save nothing, because the same caller can store as many refused transfers. A new refusal no longer adds to the cost of later settlements.
+
+**Not attempted.** A new key still reads the part of its family that 0.5.0 has indexed. That part cannot grow. Removing the cost needs a rebuild of those index runs and archive objects. It has no expected failure.
+
 **Tests.** `test_cost_of_captures_does_not_grow_with_the_refusals_of_their_hold`, `interleaved_ids_of_a_family_share_one_cold_part`.

@@ -4,7 +4,7 @@ import pytest
 
 from harness.checks import check_promise, require_condition
 from harness.operations import build_hold, build_operation, build_transfer
-from harness.small_ledger import start_small_ledger
+from harness.small_ledger import start_archived_ledger, start_small_ledger
 
 pytestmark = pytest.mark.resources(seconds=5, core_count=1, memory_gib=0.5)
 
@@ -87,3 +87,15 @@ def test_cancel_reveals_no_hidden_outcome():
         if "amount" in reply or "account" in reply:
             leaks.append(reply)
     check_promise(not leaks, f"expected no amount or account, got {leaks}")
+
+
+@pytest.mark.known_bug("listed-17")
+def test_reader_of_the_archive_gets_no_memo():
+    cluster, archive = start_archived_ledger({7: 100, 8: 0})
+    memo = "invoice of a clinic"
+    cluster.commit_operations([build_transfer(7, 8, memo=memo)])
+    cluster.run_command("backup", "create")
+    cluster.kill_nodes(1)
+    files = (path for path in archive.rglob("*") if path.is_file())
+    names = [path.name for path in files if memo.encode() in path.read_bytes()]
+    check_promise(not names, f"the objects {names} have the memo in plain text")

@@ -7,7 +7,7 @@ use mergeledger_protocol::client::{
     BlockSelector, Query, REVOCATION_LEASE, Rejection, Request, Response,
 };
 use mergeledger_protocol::config::{AdminCommand, TokenRecord};
-use mergeledger_simulator::{Cluster, NodeAction};
+use mergeledger_simulator::{Cluster, ClusterParameters, NodeAction};
 use mergeledger_types::{BlockNumber, NodeId, Principal, Role};
 
 use crate::ledger::both_settings::run_scenario;
@@ -169,6 +169,39 @@ fn partitioned_node_gives_a_revoked_certificate_a_status_without_account_data() 
         assert!(has_hot_accounts(&ledger.cluster));
         assert_eq!(count_hot_accounts(ledger), 0);
     });
+}
+
+/// known-27
+#[test]
+#[should_panic(expected = "a revoked certificate has got the configuration")]
+fn known_bug_partitioned_node_gives_a_revoked_certificate_no_configuration() {
+    let ledger = &mut Ledger::new(ClusterParameters::new(3, 3, 1, 0), 0);
+    ledger.isolate_node(STALE_NODE);
+    revoke_certificate(ledger);
+    let response = send_leaked_request(ledger, Request::GetConfig);
+    let has_config = matches!(response, Some(Response::Config(_)));
+    assert!(!has_config, "a revoked certificate has got the configuration");
+}
+
+/// clients-12. The shard lacks a majority during the revocation, and the sequencer has one.
+#[test]
+#[should_panic(expected = "the payment has committed after its revocation")]
+fn known_bug_accepted_payment_does_not_commit_after_its_revocation() {
+    let ledger = &mut Ledger::new(ClusterParameters::new(6, 3, 6, 0), 0);
+    let (payment, config) = (ledger.create_payment(), ledger.cluster.get_config().clone());
+    let shard = config.get_shard_count().get_payment_shard(payment.id);
+    let [writer, siblings @ ..] = &config.shards[usize::from(shard.0)].replicas[..] else {
+        panic!("shard {shard} has no replica");
+    };
+    let (principal, balance) = (create_leaked_principal(), ledger.read_balance(1));
+    ledger.cluster.send_requests_as(&principal, vec![(*writer, Request::GetCurrentBlock)]);
+    siblings.iter().for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Pause));
+    let request = ledger.create_submit_request(payment);
+    let responses = ledger.cluster.send_requests_as(&principal, vec![(*writer, request)]);
+    assert!(!matches!(responses[0], Some(Response::Executed { .. })), "{responses:?}");
+    revoke_certificate(ledger);
+    heal_faults(ledger);
+    assert_eq!(ledger.read_balance(1), balance, "the payment has committed after its revocation");
 }
 
 /// A gateway's token lease covers only the second after a barrier, which may be long after a cut.
