@@ -38,6 +38,7 @@ ends only when an unused allowance shows that nothing is left. It is never defer
 | Random pairs of 10 to 1,000 sources and as many nearly full destinations, on 60 shards; the worst of 12 blocks | 15 |
 
 The limit is 32 passes. After it a sweep commits with what it has, which the checker would report as `short_sweep`. Only a chain of sweeps whose IDs follow the shards' priority has reached it.
+Rules 6 replace that limit with a [serial pass](bug-listed-13-chain-of-sweeps-commits-too-little.md) after the eighth.
 
 ## Ending after one pass
 

@@ -85,7 +85,7 @@ pub use priority::compute_first_shard;
 pub use replay::{Replay, ReplayError, UsageReplay, find_overlapping_shards};
 pub use settlements::{FindParentState, find_no_parent};
 pub use supply_sum::SupplySum;
-pub use sweep::MAX_SWEEP_PASS_COUNT;
+pub use sweep::{MAX_SWEEP_PASS_COUNT, PARALLEL_SWEEP_PASS_COUNT};
 pub use versions::PartialSummary;
 
 /// The passes that a block may take. What is undecided after them is deferred.

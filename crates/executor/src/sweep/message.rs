@@ -1,6 +1,6 @@
 //! The messages of a sweep pass, as consecutive postcard records.
 
-use mergeledger_types::{AccountId, AssetId, RefusalReason};
+use mergeledger_types::{AccountId, AssetId, RefusalReason, Sweep};
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "planted-bugs")]
@@ -22,6 +22,10 @@ pub enum DemandRecord {
         demand_index: u32,
         run: SweepRun,
     },
+    /// An unfinished sweep, for the coordinator of the [serial pass](super::serial).
+    Sweep(Sweep),
+    /// What that pass adds to a sweep. These are in the order of the destination's `Sweep` records.
+    SweptAmount(u64),
 }
 
 /// Consecutive sweeps of one debit demand with equal `to` and `keep`.

@@ -11,39 +11,47 @@
 //! A sweep takes what both of its grants allow, and demands again until it has reached `max_amount`,
 //! or `keep` or a limit leaves nothing. The passes end with a demand round in which no shard needs
 //! another, so the sweeps of one source take one pass if each uses its grant. Every shard skips that round if all owners
-//! have predicted its content. A block without sweeps has no pass. See `journal/sweeps.md`.
+//! have predicted its content. A [serial pass](serial) ends the sweeps that still compete after several passes.
+//! A block without sweeps has no pass. See `journal/sweeps.md`.
 
 mod message;
 mod owner;
 mod prediction;
 mod requester;
+mod serial;
 
 use std::borrow::Cow;
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{ShardCount, Sweep};
+use mergeledger_protocol::rules::RulesVersion;
+use mergeledger_types::{ShardCount, ShardId, Sweep};
 
 use self::message::GrantRecord;
 use self::owner::SweepOwner;
 use self::requester::SweepRequester;
+pub use self::serial::PARALLEL_SWEEP_PASS_COUNT;
+use self::serial::SerialPass;
 use crate::inbox::Inbox;
 use crate::message::Outbox;
 use crate::rounds::StepInput;
 use crate::worklist::{Disposition, Position};
 
-/// A sweep that is unfinished after this many passes commits with the amount that it has. Each pass
-/// after the first finishes at least the sweeps of one shard.
+/// Up to rules version 5, a sweep that is unfinished after this many passes commits with the amount that
+/// it has. Each pass after the first finishes at least the sweeps of one shard.
 pub const MAX_SWEEP_PASS_COUNT: u8 = 32;
 
 /// Every rules version has this grant round, whose messages never start with [`PREFIX_MARKER`].
 const FIRST_DEMAND_STEP: u8 = 1;
 const PREFIX_MARKER: u8 = u8::MAX;
+/// The requester of the serial pass.
+const COORDINATOR: ShardId = ShardId(0);
 
 #[derive(Default)]
 pub struct Sweeps {
     phase: Phase,
     requester: SweepRequester,
     owner: SweepOwner,
+    serial_pass: SerialPass,
     /// Empty on all shards or on none.
     first_demands: Inbox,
 }
@@ -61,6 +69,7 @@ enum Phase {
     },
     /// The sweeps are decided, and all messages of the last step are empty.
     Predicted,
+    Serial,
 }
 
 impl Sweeps {
@@ -126,7 +135,15 @@ impl Sweeps {
 
     /// The first call follows the payments' last step, and takes the same `input`. Returns the
     /// messages of the next step, or `None` at the end of the block.
-    pub fn advance_step(&mut self, input: StepInput) -> Result<Option<Outbox>, DecodeError> {
+    pub fn advance_step(&mut self, mut input: StepInput) -> Result<Option<Outbox>, DecodeError> {
+        if self.phase == Phase::Serial {
+            let (requester, owner) = (&mut self.requester, &mut self.owner);
+            if let Some(outbox) =
+                self.serial_pass.advance_round(input.reborrow(), requester, owner)?
+            {
+                return Ok(Some(outbox));
+            }
+        }
         let StepInput { options, inbox, table, worklist, dispositions, owner, .. } = input;
         let mut finish_sweep = |index, disposition| {
             dispositions.push((worklist.get_queue_length() + index, disposition))
@@ -135,6 +152,7 @@ impl Sweeps {
             Phase::Payments if self.first_demands.get_byte_count() == 0 => {
                 return self.requester.finish_sweeps(finish_sweep).map(|()| None);
             }
+            Phase::Serial => return self.requester.finish_sweeps(finish_sweep).map(|()| None),
             Phase::Payments => (0, &self.first_demands),
             Phase::Demands { pass } => (pass, inbox),
             Phase::Grants { pass } => {
@@ -152,7 +170,15 @@ impl Sweeps {
                 })?;
                 let has_used_all_debit_grants =
                     self.requester.handle_grants(grants, pass, &mut finish_sweep)?;
-                if !is_predicted {
+                if !is_predicted
+                    && pass + 1 == PARALLEL_SWEEP_PASS_COUNT
+                    && options.rules_version >= RulesVersion::PROTOCOL_6
+                {
+                    self.phase = Phase::Serial;
+                    return Ok(Some(
+                        self.requester.encode_sweeps(COORDINATOR, options.shard_count),
+                    ));
+                } else if !is_predicted {
                     self.phase = Phase::Demands { pass: pass + 1 };
                     return Ok(Some(self.requester.encode_demands(pass + 1, options.shard_count)));
                 } else if !has_used_all_debit_grants {

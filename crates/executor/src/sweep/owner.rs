@@ -59,6 +59,7 @@ impl SweepOwner {
                 DemandRecord::Run { demand_index, run } => {
                     prediction.add_run(source, demand_index, run)
                 }
+                DemandRecord::Sweep(_) | DemandRecord::SweptAmount(_) => {}
             }
             Ok(())
         })?;

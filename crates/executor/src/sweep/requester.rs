@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mergeledger_protocol::DecodeError;
-use mergeledger_types::{MAX_AMOUNT, Refusal, RefusalReason, ShardCount, Sweep};
+use mergeledger_types::{MAX_AMOUNT, Refusal, RefusalReason, ShardCount, ShardId, Sweep};
 
 use super::MAX_SWEEP_PASS_COUNT;
 use super::message::{DemandRecord, SweepDemand, SweepGrant, SweepRun};
@@ -82,11 +82,7 @@ impl SweepRequester {
     pub fn encode_demands(&mut self, pass: u8, shard_count: ShardCount) -> Outbox {
         let mut builder = MessagesBuilder::default();
         let get_owner = |demand: &SweepDemand| shard_count.get_account_shard(demand.account);
-        for (demand, &amount) in self.demands.iter().zip(&self.used_amounts).filter(|it| *it.1 > 0)
-        {
-            let record = DemandRecord::Used { demand_index: demand.demand_index, amount };
-            builder.push_record(get_owner(demand), &record);
-        }
+        self.push_used_amounts(shard_count, &mut builder);
         self.combine_demands();
         for &demand in &self.demands {
             builder.push_record(get_owner(&demand), &DemandRecord::Demand(demand));
@@ -97,6 +93,44 @@ impl SweepRequester {
                 builder.push_record(get_owner(demand), &DemandRecord::Run { demand_index, run });
             }
         }
+        self.finish_messages(builder, shard_count)
+    }
+
+    /// Returns the messages of the first round of the [serial pass](super::serial).
+    pub fn encode_sweeps(&self, coordinator: ShardId, shard_count: ShardCount) -> Outbox {
+        let mut builder = MessagesBuilder::default();
+        self.push_used_amounts(shard_count, &mut builder);
+        for &UnfinishedSweep { keys: [from, to], keep, remainder, .. } in &self.unfinished {
+            let sweep = Sweep::new(from.account, to.account, from.asset);
+            let sweep = Sweep { keep, max_amount: Some(remainder), ..sweep };
+            builder.push_record(coordinator, &DemandRecord::Sweep(sweep));
+        }
+        self.finish_messages(builder, shard_count)
+    }
+
+    /// Takes what the serial pass has moved for each unfinished sweep.
+    pub fn add_final_amounts(&mut self, amounts: &[u64]) -> Result<(), DecodeError> {
+        const MISMATCH: DecodeError = DecodeError::Malformed("amounts do not match the sweeps");
+        if amounts.len() != self.unfinished.len() {
+            return Err(MISMATCH);
+        }
+        for (sweep, &amount) in self.unfinished.iter_mut().zip(amounts) {
+            sweep.remainder = sweep.remainder.checked_sub(amount).ok_or(MISMATCH)?;
+            sweep.swept_amount += amount;
+        }
+        self.needs_pass = false;
+        Ok(())
+    }
+
+    pub fn push_used_amounts(&self, shard_count: ShardCount, builder: &mut MessagesBuilder) {
+        for (demand, &amount) in self.demands.iter().zip(&self.used_amounts).filter(|it| *it.1 > 0)
+        {
+            let record = DemandRecord::Used { demand_index: demand.demand_index, amount };
+            builder.push_record(shard_count.get_account_shard(demand.account), &record);
+        }
+    }
+
+    fn finish_messages(&self, mut builder: MessagesBuilder, shard_count: ShardCount) -> Outbox {
         for shard in shard_count.iter_shards().filter(|_| self.needs_pass) {
             builder.push_record(shard, &DemandRecord::NeedsPass);
         }

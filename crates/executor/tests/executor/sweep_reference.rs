@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mergeledger_executor::MAX_SWEEP_PASS_COUNT;
+use mergeledger_executor::{MAX_SWEEP_PASS_COUNT, PARALLEL_SWEEP_PASS_COUNT};
 use mergeledger_types::{RefusalReason::*, *};
 
 use crate::reference::{Amounts, Key, Reference};
@@ -37,6 +37,9 @@ impl Reference {
         sweeps.sort_by_key(|sweep| sweep.shard);
         let mut swept = Amounts::new();
         for pass in 0..MAX_SWEEP_PASS_COUNT {
+            if pass == PARALLEL_SWEEP_PASS_COUNT && self.has_protocol_6_rules() {
+                sweeps.iter_mut().for_each(|sweep| sweep.shard = 0);
+            }
             let open_sweeps = sweeps.iter_mut().filter(|sweep| pass == 0 || sweep.remainder > 0);
             swept = self.execute_sweep_pass(open_sweeps.collect(), used, &swept, pass == 0);
         }

@@ -1,6 +1,8 @@
 //! The rules of sweeps, and the records and digests of memos and actors.
 
-use mergeledger_executor::{HashSeed, MAX_SWEEP_PASS_COUNT, ShardLedger, compute_first_shard};
+use mergeledger_executor::{
+    HashSeed, MAX_SWEEP_PASS_COUNT, PARALLEL_SWEEP_PASS_COUNT, ShardLedger, compute_first_shard,
+};
 use mergeledger_protocol::client::OperationResult::{self, *};
 use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{RefusalReason::*, *};
@@ -178,11 +180,11 @@ fn random_sweeps_between_tight_accounts_end_well_before_the_pass_limit() {
 
 /// Sweep N connects accounts N and N + 1, and has the shard of priority N. It holds the grant that its
 /// successor needs, so a pass finishes only one sweep.
-#[test]
-fn chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved() {
+/// Returns the number of passes, and of the sweeps that have left both funds and room.
+fn execute_sweep_chain(version: RulesVersion) -> (usize, usize) {
     let mut expected_balances = [1000, 0].repeat(31);
     expected_balances[0] = 1;
-    let mut row = Row::with_balances(60, &expected_balances);
+    let mut row = Row::with_balances(60, &expected_balances).use_rules_version(version);
     row.commit_bodies((1..62).step_by(2).map(|id| build_update(id, |it| it.ceiling = Some(1000))));
     let first_shard = compute_first_shard(row.shard_count, row.get_block() + 1);
     let mut shards = Vec::from_iter(row.shard_count.iter_shards());
@@ -193,16 +195,32 @@ fn chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved(
         build_operation(id.unwrap(), build_sweep(from, to, 0, None))
     }));
     let report = row.execute_block(&operations);
-    assert_eq!(count_sweep_passes(&report), usize::from(MAX_SWEEP_PASS_COUNT));
-    for ((from, to), result) in pairs.into_iter().zip(report.results) {
+    for (&(from, to), &result) in pairs.iter().zip(&report.results) {
         let Some(CommittedAmount(amount)) = result else { panic!("a sweep has result {result:?}") };
         expected_balances[from as usize] -= amount;
         expected_balances[to as usize] += amount;
     }
     assert_eq!(
         row.get_balances(),
-        Vec::from_iter(expected_balances.into_iter().map(u64::cast_signed))
+        Vec::from_iter(expected_balances.iter().map(|it| it.cast_signed()))
     );
+    let is_short = |&&(from, to): &&(u64, u64)| {
+        expected_balances[from as usize] > 0 && expected_balances[to as usize] < 1000
+    };
+    (count_sweep_passes(&report), pairs.iter().filter(is_short).count())
+}
+
+#[test]
+fn chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved() {
+    let (pass_count, short_count) = execute_sweep_chain(RulesVersion::WALLET);
+    assert_eq!((pass_count, short_count > 0), (MAX_SWEEP_PASS_COUNT.into(), true));
+}
+
+/// listed-13. The serial pass has one round more than another.
+#[test]
+fn chain_of_sweeps_leaves_no_allowance_after_the_serial_pass() {
+    let expected = (usize::from(PARALLEL_SWEEP_PASS_COUNT) + 1, 0);
+    assert_eq!(execute_sweep_chain(RulesVersion::LATEST), expected);
 }
 
 #[test]
