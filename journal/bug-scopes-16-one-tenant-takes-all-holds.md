@@ -8,6 +8,14 @@ Status: open
 
 **Cause**, as read. `free_hold_count` is one counter per shard, and nothing bounds a credential's share. The ID selects the shard, so a caller can choose it.
 
-**Proposed fix**, not tried. Bound the open holds per account or per namespace. Both are features. A fixed fraction would lower the documented limit of a ledger with one tenant, a share that depends on the others cannot take back open holds, and a count per namespace is new state in checkpoints, digests and restores.
+**Why it stays open.** No fix was built. The manual promises that a shard takes `max_open_holds_per_shard` holds, and no more. Until a second tenant's hold arrives, the first tenant's requests are those of a ledger with one tenant,
+so all must commit. The second hold must then be refused, exceed the limit, or end another hold early. Each breaks a promise, so a fix has to change one.
+
+| Option, compared by reasoning | Result |
+| --- | --- |
+| A namespace or an account takes at most a fraction of the free room | It lowers the documented limit of a ledger with one tenant. |
+| A few holds per namespace or account beyond the limit | Memory is no longer bounded by the setting, and a tenant with more holds than that is still refused. |
+| Reserve a share for each namespace that has a credential | It lowers the limit of existing ledgers, and misses tenants of `global` and later ones. |
+| A quota in a credential's scope | The right design, and a feature: a new field, and an actor in each open hold, its checkpoint and its restore. |
 
 **Test.** The expected failure `test_one_tenant_cannot_take_every_hold_of_a_shard`.

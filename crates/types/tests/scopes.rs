@@ -51,3 +51,14 @@ fn each_bit_of_an_id_changes_its_ledger_id() {
     let ledger_ids = ids.map(|id| namespace.derive_ledger_id(PaymentId(id)));
     assert_eq!(std::collections::BTreeSet::from_iter(ledger_ids).len(), 129);
 }
+
+/// See `journal/bug-listed-15-two-ids-collide-by-chance.md`.
+#[test]
+#[should_panic(expected = "share a ledger-wide ID")]
+fn known_bug_ids_of_a_namespace_have_distinct_ledger_ids() {
+    let namespace: Namespace = "shop".parse().unwrap();
+    let derive_id = |id| namespace.derive_ledger_id(PaymentId(id)).0;
+    // Bit 60 is one of those that the namespace replaces with a hash in the lower ones.
+    let other_id = 1 << 60 | (derive_id(0) ^ derive_id(1 << 60));
+    assert_ne!(derive_id(0), derive_id(other_id), "0 and {other_id} share a ledger-wide ID");
+}

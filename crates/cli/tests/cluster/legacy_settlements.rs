@@ -20,7 +20,10 @@ const SETTLEMENT_ID: &str = "bfe7220d-2c5d-a7cc-1220-18239bab504b";
 /// The last block that 0.4.0 cut in `refunds-0.4.0.tar.xz`.
 const LAST_OLD_BLOCK: u64 = 13;
 
-fn start_fixture(cluster: &TestCluster, http_port: u16) -> (Vec<BackgroundProcess>, HttpClient) {
+pub fn start_fixture(
+    cluster: &TestCluster,
+    http_port: u16,
+) -> (Vec<BackgroundProcess>, HttpClient) {
     let nodes = start_nodes(cluster, &[]);
     cluster.wait_until_healthy();
     let token = cluster.run_json("token create --name test --role admin")["token"].clone();

@@ -17,6 +17,7 @@ use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 use crate::http_client::HttpClient;
 use crate::interruptions::append_to_feed;
 use crate::ledger_content::LedgerContent;
+use crate::legacy_settlements::start_fixture;
 
 /// A fixture fixes its nodes' ports, so concurrent test runs take turns by binding `lock_port`.
 pub fn lock_fixture_ports(lock_port: u16) -> TcpListener {
@@ -182,6 +183,10 @@ fn node_that_is_declared_lost_does_not_delay_a_copy_after_an_upgrade() {
     cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
 }
 
+fn create_reserved_id(index: u8) -> String {
+    format!("00000000-0001-f5e7-715e-76000000000{index}")
+}
+
 /// `scripts/write-reserved-id-fixture` wrote the fixture.
 #[test]
 fn lookups_find_what_0_4_0_stored_with_a_reserved_id() {
@@ -189,23 +194,52 @@ fn lookups_find_what_0_4_0_stored_with_a_reserved_id() {
     let cluster = extract_fixture("reserved-id-0.4.0.tar.xz");
     let _nodes = start_nodes(&cluster, &[]);
     cluster.wait_until_healthy();
-    let get_id = |index| format!("00000000-0001-f5e7-715e-76000000000{index}");
-    for id in (0..8).map(get_id) {
+    for id in (0..8).map(create_reserved_id) {
         let text = cluster.run_text(&format!("payment get {id}"), 0);
         assert!(text.contains("committed"), "{text}");
     }
-    assert!(!cluster.run_command(&format!("payment get {}", get_id(8))).status.success());
+    assert!(
+        !cluster.run_command(&format!("payment get {}", create_reserved_id(8))).status.success()
+    );
 }
 
-/// See `journal/bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md`.
+/// listed-16
 #[test]
-#[should_panic(expected = "the retry has no outcome")]
-fn known_bug_retry_of_a_reserved_id_of_0_4_0_returns_its_outcome() {
+fn retry_of_a_reserved_id_of_0_4_0_returns_its_outcome() {
     let _port_lock = lock_fixture_ports(9764);
     let cluster = extract_fixture("reserved-id-0.4.0.tar.xz");
-    let _nodes = start_nodes(&cluster, &[]);
-    cluster.wait_until_healthy();
-    let output = cluster
-        .run_command("mint --id 00000000-0001-f5e7-715e-760000000001 --to 7 --amount 1 --asset 1");
-    assert!(output.status.success(), "the retry has no outcome: {output:?}");
+    let (_nodes, http) = start_fixture(&cluster, 9766);
+    let id = create_reserved_id(1);
+    cluster.run_text(&format!("mint --id {id} --to 7 --amount 1 --asset 1"), 0);
+    let create_mint =
+        |id, amount| json!({"id": id, "type": "mint", "to": 7, "amount": amount, "asset": 1});
+    let mints = [(id.clone(), 1), ("new".into(), 5), (id, 2), (create_reserved_id(8), 1)];
+    let results = http.submit_operations(&mints.map(|(id, amount)| create_mint(id, amount)));
+    let statuses = Vec::from_iter(results.iter().map(|result| &result["status"]));
+    assert_eq!(statuses, ["committed", "committed", "refused", "invalid"], "{results:?}");
+    assert_eq!(
+        (&results[0]["replayed"], &results[2]["reason"]),
+        (&json!(true), &json!("id_conflict"))
+    );
+    assert_eq!(http.get_balance(7), 8 + 5);
+}
+
+/// See `journal/bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md`. A mint is not settleable.
+#[test]
+#[should_panic(expected = "payment_not_found")]
+fn known_bug_refund_finds_a_parent_with_a_reserved_id_of_0_4_0() {
+    let _port_lock = lock_fixture_ports(9764);
+    let cluster = extract_fixture("reserved-id-0.4.0.tar.xz");
+    let (_nodes, http) = start_fixture(&cluster, 9766);
+    let create_refund =
+        |index| json!({"type": "refund", "payment_id": create_reserved_id(index), "key": "a"});
+    let (refunds, mut results) = (Vec::from_iter((0..8).map(create_refund)), Vec::new());
+    // Nodes reject settlements in the first blocks after the upgrade.
+    wait_until("every refund has a result", || {
+        results = http.submit_operations(&refunds);
+        results.iter().all(|result| result["status"] != "unknown")
+    });
+    for result in results {
+        assert!(result["reason"] == "payment_not_settleable", "{result}");
+    }
 }

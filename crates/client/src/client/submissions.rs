@@ -6,6 +6,7 @@ use mergeledger_types::{ActorId, Operation, OperationTable, PaymentId, RefusalRe
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::access::map_operations;
+use super::reserved_ids::ReservedRepeats;
 use crate::driver::Waiter;
 use crate::result_channel::{ResultReceiver, create_result_channel};
 use crate::{BatchResult, Client, ClientError, Rejection, SubmitResult};
@@ -15,6 +16,8 @@ pub struct ResultStream {
     receiver: ResultReceiver,
     unknown_cause: Option<ClientError>,
     legacy_ids: BTreeMap<u32, PaymentId>,
+    /// Their results follow all others, and replace those of `receiver`.
+    reserved_repeats: Option<Box<ReservedRepeats>>,
 }
 
 impl ResultStream {
@@ -31,7 +34,16 @@ impl ResultStream {
     /// Returns some results, each with its operation's index, or `None` once every operation has
     /// had exactly one. Cancel safe.
     pub async fn next_results(&mut self) -> Option<Vec<(u32, SubmitResult)>> {
-        let (results, unknown_cause, legacy_ids) = self.receiver.receive_chunk().await?;
+        let Some((mut results, unknown_cause, legacy_ids)) = self.receiver.receive_chunk().await
+        else {
+            let (results, error) = Box::pin(self.reserved_repeats.as_ref()?.find_results()).await;
+            (self.unknown_cause, self.reserved_repeats) =
+                (error.or(self.unknown_cause.take()), None);
+            return Some(results);
+        };
+        if let Some(repeats) = &self.reserved_repeats {
+            results.retain(|entry| !repeats.contains_index(entry.0));
+        }
         self.unknown_cause = unknown_cause.map(|cause| *cause).or(self.unknown_cause.take());
         self.legacy_ids.extend(legacy_ids);
         Some(results)
@@ -166,6 +178,12 @@ impl Client {
                 sender.send_results(results.collect(), cause, Vec::new());
             }
         }
-        ResultStream { receiver, unknown_cause: None, legacy_ids: BTreeMap::new() }
+        let reserved_repeats = ReservedRepeats::find_repeats(self, &operations);
+        ResultStream {
+            receiver,
+            unknown_cause: None,
+            legacy_ids: BTreeMap::new(),
+            reserved_repeats,
+        }
     }
 }

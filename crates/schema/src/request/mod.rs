@@ -98,7 +98,8 @@ impl<'a> Envelope<'a> {
             (_, Body::Settlement(settlement)) => settlement.into_operation(),
             (id, body) => Operation { id: id.expect("only a settlement has no ID"), body },
         };
-        operation.validate()?;
+        // The client checks the ID, because a reserved one may have an outcome of release 0.4.0.
+        operation.body.validate()?;
         Ok(operation)
     }
 
