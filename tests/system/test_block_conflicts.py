@@ -40,20 +40,45 @@ def test_cap_that_one_block_removes_and_adds_has_no_usage():
     check_promise(usages <= {None, "0"}, f"expected debited_this_day 0, got {usages}")
 
 
-@pytest.mark.known_bug("scopes-3")
-def test_search_by_reference_has_both_expiries_of_one_id():
+def expire_colliding_holds(cluster, shares_block):
     """The two hold IDs are the result of a search for equal expiry IDs."""
-    cluster = start_small_ledger({7: 100})
-    Indexer(cluster)
     amounts = {
         "536f6657-dee4-4abc-be4b-a423396cfeb8": 30,
         "7826cf24-979b-4abc-be4b-a423396cfeb8": 40,
     }
     fields = {"expires_in_seconds": 1, "reference": 5}
-    for hold_id, amount in amounts.items():
-        cluster.commit_operations([build_hold(7, amount, id=hold_id, **fields)])
+    holds = [build_hold(7, amount, id=hold_id, **fields) for hold_id, amount in amounts.items()]
+    for batch in [holds] if shares_block else [[hold] for hold in holds]:
+        cluster.commit_operations(batch)
     wait_until(lambda: cluster.fetch_json("/v1/accounts/7")["held"] == "0", 60, "both expiries")
+
+
+def check_search_has_both_expiries(shares_block):
+    cluster = start_small_ledger({7: 100})
+    Indexer(cluster)
+    expire_colliding_holds(cluster, shares_block)
     wait_for_index(cluster)
     payments = cluster.fetch_json("/v1/payments?reference=5")["payments"]
     actual = sorted(row["amount"] for row in payments if row["type"] == "expiry")
     check_promise(actual == ["30", "40"], f"expected expiries of 30 and 40, got {actual}")
+
+
+def test_search_by_reference_has_both_expiries_of_one_id():
+    check_search_has_both_expiries(shares_block=False)
+
+
+def test_search_by_reference_has_both_expiries_of_one_id_and_block():
+    check_search_has_both_expiries(shares_block=True)
+
+
+@pytest.mark.known_bug("scopes-3")
+def test_feed_has_distinct_ids_for_two_expiries():
+    cluster = start_small_ledger({7: 100})
+    expire_colliding_holds(cluster, shares_block=False)
+
+    def list_expiry_ids():
+        operations = cluster.fetch_json("/v1/feed")["operations"]
+        return [row["id"] for row in operations if row["type"] == "expiry"]
+
+    wait_until(lambda: len(list_expiry_ids()) == 2, 60, "both expiries in the feed")
+    check_promise(len(set(list_expiry_ids())) == 2, "both expiries have one ID")

@@ -1,6 +1,7 @@
 //! Reads from the indexers that the cluster's configuration lists, and merges their answers at one block.
 
 mod connections;
+mod expiries;
 mod merge;
 mod router;
 
@@ -17,6 +18,7 @@ use mergeledger_types::{AccountId, BlockNumber, Lineage, Partition, StoredOperat
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use self::expiries::replace_ambiguous_expiries;
 use self::merge::merge_pages;
 use self::router::IndexRouter;
 use crate::{Client, ClientError, Consistency, Rejection};
@@ -290,10 +292,12 @@ impl IndexClient {
         let last_block = rows.iter().map(|row| row.position.block).max().unwrap_or_default();
         let payments =
             self.client.find_ledger_payments(&ids, Consistency::AtLeast(last_block)).await?;
-        let payments = std::iter::zip(payments, rows)
+        let payments = std::iter::zip(payments, &rows)
             .map(|(stored, row)| Some((stored?, row.timestamp_micros)));
-        let rows = payments.collect::<Option<_>>().ok_or(ClientError::UnexpectedResponse)?;
-        Ok(IndexPage { rows, next_cursor, block })
+        let mut records: Vec<_> =
+            payments.collect::<Option<_>>().ok_or(ClientError::UnexpectedResponse)?;
+        replace_ambiguous_expiries(&self.client, (&rows, page.order), &mut records).await?;
+        Ok(IndexPage { rows: records, next_cursor, block })
     }
 
     /// Returns every partition's answer, in their order, as of one block.
