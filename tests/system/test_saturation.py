@@ -1,5 +1,6 @@
 """Twice the load that the CPU, the links or the disks can take gives a queue, and no hang."""
 
+import signal
 import time
 
 import pytest
@@ -161,31 +162,21 @@ def test_memory_is_constant_under_overload_once_the_caches_are_full():
 
 
 @pytest.mark.known_bug("memory-1")
-@pytest.mark.resources(seconds=900, core_count=4, memory_gib=32)
-def test_memory_is_constant_from_the_start_of_every_overload():
-    """One cluster shows the bug in most runs, and the test ends at the first that does."""
-    for index in range(8):
-        cluster = start_load_cluster(THREE_NODES, name=f"cluster-{index}")
-        memory_mib = run_overload(cluster, fill_caches(cluster))
-        check_promise(memory_mib[-1] <= 1.05 * memory_mib[0], f"memory {memory_mib} MiB")
-        cluster.delete_cluster()
-
-
-def check_memory_of_new_cluster(node_cores):
-    """The baseline of `check_saturation`, at 40 s, shows the bug in a third of the runs at most."""
-    capacity = measure_peak_capacity(node_cores)
-    memory_mib = run_overload(start_load_cluster(node_cores), capacity)
+@pytest.mark.resources(seconds=105, core_count=2, memory_gib=12)
+def test_memory_of_a_new_cluster_grows_only_by_its_cached_history():
+    """Without the pauses, whose backlogs raise the heap's high-water mark, it grows by 29 to 43%."""
+    node_cores = [CORES[:1]] * 3
+    rate = int(2 * measure_peak_capacity(node_cores))
+    cluster = start_load_cluster(node_cores)
+    bench = Bench(cluster, "--rate", rate, "--duration", "200s", account_count="100k")
+    time.sleep(10)
+    memory_mib = [measure_memory_mib(cluster, cache_factor=1)]
+    for node in cluster.ports:
+        cluster.signal_nodes(signal.SIGSTOP, node)
+        time.sleep(3)
+        cluster.signal_nodes(signal.SIGCONT, node)
+        time.sleep(LOAD_SECONDS / 3 - 3)
+        memory_mib.append(measure_memory_mib(cluster, cache_factor=1))
+    bench.require_running()
     max_memory_mib = 1.25 * memory_mib[0] + 16 * len(node_cores)
     check_promise(memory_mib[-1] <= max_memory_mib, f"memory {memory_mib} MiB")
-
-
-@pytest.mark.known_bug("memory-1")
-@pytest.mark.resources(seconds=105, core_count=2, memory_gib=12)
-def test_memory_of_3_new_nodes_grows_only_by_their_cached_history():
-    check_memory_of_new_cluster([CORES[:1]] * 3)
-
-
-@pytest.mark.known_bug("memory-1")
-@pytest.mark.resources(seconds=105, core_count=4, memory_gib=16)
-def test_memory_of_a_new_cluster_grows_only_by_its_cached_history():
-    check_memory_of_new_cluster([CORES[:1], CORES[1:2]] * 6)

@@ -98,6 +98,9 @@ impl NodeLimits {
         let (defaults, factor) = (Self::default(), worker_count.get().div_ceil(3).min(3));
         self.worker_count = worker_count;
         self.sequencer.set_core_count(worker_count);
+        // The first block of an overload has twice this rate, and must fault in its buffers.
+        self.sequencer.initial_admission_limit =
+            defaults.sequencer.initial_admission_limit / 2 * worker_count.get().min(2) as u64;
         self.catch_up_bytes = defaults.catch_up_bytes * factor;
         self.max_history_backlog_bytes = defaults.max_history_backlog_bytes * factor;
         self.retained_log_bytes = defaults.retained_log_bytes * factor as u64;

@@ -60,7 +60,8 @@ pub(crate) struct SequentialWriter {
 
 impl SequentialWriter {
     /// On a saturated disk, each write of the log and of the sequencer waits for one such write.
-    const WRITE_BYTES: usize = 256 << 10;
+    /// The history cache keeps a copy of each, and the allocator rounds 256 KiB up to 320.
+    const WRITE_BYTES: usize = 252 << 10;
 
     pub fn create(disk: &dyn Disk, name: &str) -> Result<Self, StorageError> {
         let writer = disk.open_writer(name, WriteMode::Create)?;
