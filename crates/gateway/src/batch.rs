@@ -66,7 +66,7 @@ pub(crate) async fn submit_operations(mut request: ApiRequest) -> Result<Respons
         batch.map(|batch| (batch, memory_permit))
     };
     let ((operations, mut entries), mut permit) = run_conversion(is_large, convert_text).await?;
-    let BatchResults { results, legacy_ids } = submit_batch(&request.caller, operations).await;
+    let BatchResults { results, legacy_ids } = submit_batch(&request.caller, operations).await?;
     let submitted_entries = entries.iter_mut().filter(|it| !matches!(it, Entry::Invalid { .. }));
     for (index, entry) in submitted_entries.enumerate() {
         if let Entry::Settlement { id, .. } = entry {

@@ -4,18 +4,23 @@
 //! let it lengthen every token's blocks. See `journal/http-2-server.md`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use axum::http::StatusCode;
 use futures_util::FutureExt;
 use mergeledger_client::{Client, SubmitResult};
 use mergeledger_types::{OperationTable, PaymentId};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
+use crate::problem::Problem;
 use crate::tasks::wait_until_abandoned;
 use crate::token_cache::Caller;
 
 /// Of the legs other than each payment's first.
 const MAX_UNSLICED_LEG_COUNT: usize = 1 << 14;
 const SLICE_LEG_COUNT: usize = 1 << 16;
+/// With a queue as long as an attempt of the libraries, each batch would start as its caller leaves.
+const SLICE_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct BatchResults {
@@ -40,14 +45,22 @@ impl BatchResults {
         self.results[offset..].iter().any(|result| *result != SubmitResult::Unknown)
     }
 
-    /// Submits nothing after a timeout, either of the wait for the token's other batches or of a slice.
-    /// Nor after its caller has left, because the caller's retry waits for the same lock.
-    async fn submit_slices(&mut self, caller: &Caller, operations: OperationTable) {
+    /// Submits nothing after the timeout of a slice. Nor after its caller has left, because the
+    /// caller's retry waits for the same lock.
+    async fn submit_slices(
+        &mut self,
+        caller: &Caller,
+        operations: OperationTable,
+    ) -> Result<(), Problem> {
         let client = &caller.client;
         let guard = tokio::select! {
             biased;
             () = wait_until_abandoned() => None,
-            result = timeout(client.get_timeout(), caller.slice_lock.lock()) => result.ok(),
+            guard = caller.slice_lock.lock() => Some(guard),
+            () = sleep(SLICE_QUEUE_TIMEOUT) => {
+                let detail = "this token's other batches with many legs are in progress; nothing was submitted";
+                return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", detail));
+            }
         };
         if guard.is_some() {
             let mut slice = OperationTable::default();
@@ -62,17 +75,21 @@ impl BatchResults {
             }
         }
         self.results.resize(operations.len(), SubmitResult::Unknown);
+        Ok(())
     }
 }
 
-pub(crate) async fn submit_batch(caller: &Caller, operations: OperationTable) -> BatchResults {
+pub(crate) async fn submit_batch(
+    caller: &Caller,
+    operations: OperationTable,
+) -> Result<BatchResults, Problem> {
     let mut results = BatchResults::default();
     if count_extra_legs(&operations) > MAX_UNSLICED_LEG_COUNT {
-        Box::pin(results.submit_slices(caller, operations)).await;
+        Box::pin(results.submit_slices(caller, operations)).await?;
     } else {
         results.submit_slice(&caller.client, operations).await;
     }
-    results
+    Ok(results)
 }
 
 fn count_extra_legs(operations: &OperationTable) -> usize {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use mergeledger_archive::Archive;
 use mergeledger_storage::ObjectVersion;
 use mergeledger_types::{BlockNumber, DecidedBlock, ShardId};
@@ -18,6 +19,8 @@ use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
 
 type SectionPair<'a> = [(&'a TailName, &'a Section); 2];
+/// Without the sections of a missing or truncated tail.
+type SectionContents<'a> = BTreeMap<(&'a TailName, ShardId), Bytes>;
 
 #[derive(Default)]
 pub(crate) struct TailAudit {
@@ -86,9 +89,9 @@ impl TailAudit {
             byte_count += pair.iter().map(|it| it.1.get_byte_count()).sum::<u64>();
             is_within_budget
         });
-        let results = map_in_parallel(&new_overlaps, REQUEST_THREAD_COUNT, |&(block, pair)| {
-            Ok((create_key(pair), find_conflict(archive, block, pair)?))
-        })?;
+        let contents = read_sections(archive, new_overlaps.iter().map(|&(_, pair)| pair))?;
+        let results = (new_overlaps.iter())
+            .map(|&(block, pair)| (create_key(pair), find_conflict(&contents, block, pair)));
         let mut known_conflicts = std::mem::take(&mut self.conflicts);
         known_conflicts.extend(results);
         let mut end_block = BlockNumber(u64::MAX);
@@ -108,23 +111,86 @@ impl TailAudit {
     }
 }
 
+/// A slow archive makes nearly all tails overlap, so a request per section would stall the uploader.
+fn group_sections<'a>(
+    pairs: impl Iterator<Item = SectionPair<'a>>,
+) -> Vec<(&'a TailName, Vec<&'a Section>)> {
+    let sections = BTreeMap::from_iter(pairs.flatten().map(|it| ((it.0, it.1.shard), it)));
+    let sections = Vec::from_iter(sections.into_values());
+    let groups = sections.chunk_by(|it, next| it.0 == next.0 && it.1.can_share_request(next.1));
+    groups.map(|group| (group[0].0, group.iter().map(|it| it.1).collect())).collect()
+}
+
+fn read_sections<'a>(
+    archive: &Archive,
+    pairs: impl Iterator<Item = SectionPair<'a>>,
+) -> anyhow::Result<SectionContents<'a>> {
+    let groups = group_sections(pairs);
+    let results = map_in_parallel(&groups, REQUEST_THREAD_COUNT, |(name, sections)| {
+        let contents = match name.read_section_bytes(archive, sections) {
+            Err(error) if is_object_loss(&error) => Vec::new(),
+            result => result?,
+        };
+        Ok(Vec::from_iter(sections.iter().map(|it| (*name, it.shard)).zip(contents)))
+    })?;
+    Ok(results.into_iter().flatten().collect())
+}
+
 /// Returns the first common block from `first_block` on that differs, or is unreadable.
 fn find_conflict(
-    archive: &Archive,
+    sections: &SectionContents,
     first_block: BlockNumber,
     pair: SectionPair,
-) -> anyhow::Result<Option<BlockNumber>> {
+) -> Option<BlockNumber> {
     let mut contents = Vec::new();
     for (name, section) in pair {
-        match name.read_section(archive, section) {
-            Err(error) if is_object_loss(&error) => return Ok(Some(first_block)),
-            result => {
-                contents.push(BTreeMap::from_iter(result?.into_iter().map(|it| (it.block, it))))
-            }
-        }
+        let bytes = sections.get(&(name, section.shard));
+        let Some(Ok(blocks)) = bytes.map(|bytes| name.decode_section(section, bytes)) else {
+            return Some(first_block);
+        };
+        contents.push(BTreeMap::from_iter(blocks.into_iter().map(|it| (it.block, it))));
     }
     let last_block = pair[0].1.blocks.end().min(pair[1].1.blocks.end());
-    Ok((first_block.0..=last_block.0).map(BlockNumber).find(|block| {
-        !DecidedBlock::are_equivalent(contents[0].get(block), contents[1].get(block))
-    }))
+    (first_block.0..=last_block.0)
+        .map(BlockNumber)
+        .find(|block| !DecidedBlock::are_equivalent(contents[0].get(block), contents[1].get(block)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::object::TailDirectory;
+    use super::*;
+    use crate::objects::BackupObjects;
+
+    /// upkeep-1
+    #[test]
+    fn overlapping_tails_take_one_request_each_except_across_large_sections() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open(&directory.path().to_str().unwrap().parse().unwrap()).unwrap();
+        let objects = BackupObjects { archive: &archive, id: mergeledger_types::Lineage(7) };
+        let (sections, new_assets, audit_log_tail, last_cut_block, last_cut_micros) =
+            Default::default();
+        let mut tail =
+            TailDirectory { sections, new_assets, audit_log_tail, last_cut_block, last_cut_micros };
+        archive.create_top_directory(&objects.id.to_string()).unwrap();
+        let mut body = Vec::new();
+        for shard in 0..60 {
+            let bytes = vec![shard; if shard == 30 { 1 << 20 } else { 100 }];
+            tail.append_section(
+                (ShardId(shard.into()), BlockNumber(1)..=BlockNumber(2)),
+                &bytes,
+                &mut body,
+            );
+        }
+        for node in [1, 2] {
+            objects.write_tail(mergeledger_types::NodeId(node), &tail, &body).unwrap();
+        }
+        let names = objects.list_tails().unwrap();
+        let small_sections = tail.sections.iter().filter(|it| it.shard != ShardId(30));
+        let pairs = small_sections.map(|section| [(&names[0], section), (&names[1], section)]);
+        assert_eq!(group_sections(pairs.clone()).len(), 4);
+        let contents = read_sections(&archive, pairs).unwrap();
+        assert_eq!(contents.len(), 2 * 59);
+        assert!(contents.iter().all(|((_, shard), bytes)| bytes[..] == [shard.0 as u8; 100]));
+    }
 }

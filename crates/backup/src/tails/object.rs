@@ -5,6 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use bytes::Bytes;
 use mergeledger_archive::{Archive, ArchiveError};
 use mergeledger_protocol::audit_log::AuditLogTail;
 use mergeledger_protocol::config::Asset;
@@ -52,6 +53,12 @@ pub(super) struct Section {
 impl Section {
     pub fn get_byte_count(&self) -> u64 {
         self.extent.end.saturating_sub(self.extent.start)
+    }
+
+    /// Returns whether `next` follows so closely that one request is cheaper than two.
+    pub fn can_share_request(&self, next: &Self) -> bool {
+        const MAX_GAP_BYTES: u64 = 64 << 10;
+        next.extent.start.checked_sub(self.extent.end).is_some_and(|gap| gap <= MAX_GAP_BYTES)
     }
 }
 
@@ -119,10 +126,32 @@ impl TailName {
         section: &Section,
     ) -> anyhow::Result<Vec<DecidedBlock>> {
         let bytes = archive.read_range(&self.object_name, self.locate_section(section))?;
-        if xxh3_64(&bytes) != section.checksum {
+        self.decode_section(section, &bytes)
+    }
+
+    /// Returns the bytes of each of `sections`, which must ascend, with one request.
+    pub fn read_section_bytes(
+        &self,
+        archive: &Archive,
+        sections: &[&Section],
+    ) -> anyhow::Result<Vec<Bytes>> {
+        let ranges = Vec::from_iter(sections.iter().map(|section| self.locate_section(section)));
+        let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
+        let bytes = archive.read_range(&self.object_name, start..end)?;
+        let slice_range =
+            |it: Range<u64>| bytes.slice((it.start - start) as usize..(it.end - start) as usize);
+        Ok(ranges.into_iter().map(slice_range).collect())
+    }
+
+    pub fn decode_section(
+        &self,
+        section: &Section,
+        bytes: &[u8],
+    ) -> anyhow::Result<Vec<DecidedBlock>> {
+        if xxh3_64(bytes) != section.checksum {
             return Err(self.create_corruption_error("checksum mismatch"));
         }
-        decode_tail_section(&bytes).map_err(|error| self.create_corruption_error(error))
+        decode_tail_section(bytes).map_err(|error| self.create_corruption_error(error))
     }
 
     pub fn has_expected_size(&self, directory: &TailDirectory) -> bool {

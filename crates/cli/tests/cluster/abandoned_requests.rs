@@ -37,6 +37,21 @@ fn batch_that_waits_for_another_is_dropped_with_its_connection() {
     assert_eq!([2, 3, 4].map(|id| http.get_balance(id) - 1_000_000), [320_000, 0, 32_000]);
 }
 
+/// relays-4. The first batch has five slices, and so takes at least 8 s.
+#[test]
+fn batch_that_waits_for_another_is_rejected_before_its_caller_leaves() {
+    let cluster = TestCluster::start("--nodes 1 --shards 2 --workers 2 --block-interval 2s");
+    cluster.import_accounts([1, 2, 3].map(|id| (id, 1_000_000)));
+    let http = HttpClient::new(&cluster, 0);
+    let mut stream = send_batch(&http, 2, 20_000);
+    wait_until("the first slice commits", || http.get_balance(2) > 1_000_000);
+    let mut status_line = [0; 12];
+    send_batch(&http, 3, 2000).read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 429");
+    stream.read_exact(&mut [0]).unwrap();
+    assert_eq!([2, 3].map(|id| http.get_balance(id) - 1_000_000), [320_000, 0]);
+}
+
 /// libraries-11
 #[test]
 fn upload_without_a_length_refunds_nothing_unless_its_json_is_complete() {
