@@ -139,6 +139,24 @@ def test_saturated_links_of_12_nodes():
     check_link_saturation(TWELVE_NODES)
 
 
+@pytest.mark.known_bug("onset-2")
+@pytest.mark.resources(seconds=60, core_count=4, memory_gib=3)
+def test_saturated_links_with_long_queues_keep_the_leader():
+    configure_loopback()
+    cluster = start_load_cluster((THREE_NODES * 4)[:10], row_count=5, shard_count=10)
+    Shaper(cluster).set_bandwidth(3, queue_seconds=2)
+    bench = Bench(cluster, "--rate", "30k", "--duration", "200s", account_count="10k")
+
+    def count_elections():
+        return sum(cluster.read_log(node).count("leading the sequencer") for node in cluster.ports)
+
+    initial_count = count_elections()
+    time.sleep(45)
+    bench.require_running()
+    election_count = count_elections() - initial_count
+    check_promise(election_count <= 2, f"{election_count} elections in 45 s without a fault")
+
+
 @pytest.mark.resources(seconds=80, core_count=4, memory_gib=5)
 def test_saturated_disks_of_3_nodes():
     check_disk_saturation(THREE_NODES)

@@ -154,9 +154,9 @@ class Shaper:
         run_nft(f"table ip shaping {{\n{chain}\n}}\n")
         self.set_bandwidth(10_000)
 
-    def set_bandwidth(self, megabits_per_second: float) -> None:
-        """The queue of each node holds 20 ms of traffic, so the network adds no longer delay."""
-        queue_bytes = max(int(megabits_per_second * 1e6 / 8 * 0.02), 128 << 10)
+    def set_bandwidth(self, megabits_per_second: float, queue_seconds: float = 0.02) -> None:
+        """Each node's queue holds `queue_seconds` of traffic, and adds no longer delay."""
+        queue_bytes = max(int(megabits_per_second * 1e6 / 8 * queue_seconds), 128 << 10)
         commands = "".join(
             f"class replace dev lo parent 1: classid 1:{node} htb "
             f"rate {megabits_per_second:.0f}mbit burst 256k cburst 256k quantum 60000\n"
