@@ -117,6 +117,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [index-slices](index-slices.md) | How can a random ID read less of the index, without more memory? |
 | | [small-lookups](small-lookups.md) | What does a lookup of a few stored random IDs cost? |
 | | [http-2-server](http-2-server.md) | Why did gateways collapse, and why does the project have its own HTTP/2 server? |
+| | [limit-trials](limit-trials.md) | Does another token keep its latency at each stated limit, and at ten times it? |
 | | [load-shedding](load-shedding.md) | When does a gateway answer 429, and to whom? |
 | | [gateway-cost](gateway-cost.md) | Why does a busy gateway thread sleep, and why does it have its own JSON deserializer? |
 | | [http-2](http-2.md) | Which connections may be closed, and how does a gateway stop? |

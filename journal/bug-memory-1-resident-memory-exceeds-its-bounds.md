@@ -1,6 +1,6 @@
 # memory-1: Resident memory under overload exceeds its bounds
 
-Status: open
+Status: partly fixed
 
 **Found by** the saturation tests, once they could fail CI. Release 0.4.0 has it too.
 **Promise:** the [memory that a node needs](../docs/operations.md) has 640 MiB for recent history, and does not grow with a history of time-ordered IDs.
@@ -11,14 +11,14 @@ Status: open
 - With full caches, it still rises in steps, by 7 to 21% within 50 s. The bound is 5%.
 
 **Cause.** The live heap has no trend, but varies by about 15% in each direction, and the allocator keeps its pages.
-The factor 1.5 is not explained. [failing-tests](failing-tests.md) has the traces. No fix was tried.
+[failing-tests](failing-tests.md) has the traces. The factor came mostly from the cache's copies of 256 KiB, which mimalloc rounds up to 320.
 
-**Tests.** All are expected failures in `tests/system/test_saturation.py`.
+**Fix.** History is written in pieces of 252 KiB. A cached byte then takes 1.01 resident ones instead of 1.37.
 
-- `test_memory_is_constant_from_the_start_of_every_overload` has the bound and duration of 0.4.0's test, which failed in 5 of 6 runs. It therefore tries up to eight clusters.
-- `test_memory_of_a_new_cluster_grows_only_by_its_cached_history` subtracts one byte per cached byte and allows 25%, as 0.4.0's test did.
-  Its baseline is the sample at 10 s. The original baseline, at 40 s, showed the bug in only 2 of 6 runs.
-- `test_memory_of_3_new_nodes_grows_only_by_their_cached_history` does the same on three nodes, where the original failed in 1 of 6 runs. Memory grew from 597 to 1,500 MiB, and from 625 to 1,740.
+**What remains.** From second 10 to 60 of an overload, three new nodes' memory beyond their history still grew by 29 to 43%, instead of 70 to 170%. The bound is 25%.
+Backlogs raise the high-water mark much further: after a pause of 3 s of each node, it had grown from 817 to 1,028 MiB to between 1,626 and 3,220. No fix was tried.
+
+**Tests.** `cached_history_takes_about_its_size_in_resident_memory`, and the expected failure `test_memory_of_a_new_cluster_grows_only_by_its_cached_history`, which has those pauses.
 
 ## Unflushed blocks, and the size of a cached write
 
@@ -32,7 +32,7 @@ The likely cause: a new node's memory rises until every shard has flushed once, 
 | That, and a flush after half as many operations | 673 to 697 | 812 to 839 |
 | That flush alone | 783 to 813 | 868 to 908 |
 
-Only the earlier flush was kept. It nearly doubles the number of flushes and of first index runs, which the figures of `d72a111d` do not include.
+The earlier flush nearly doubles the number of flushes and of first index runs, which the figures of `d72a111d` do not include.
 Its limit is 73,728 operations instead of 65,536 **because of a test's seed**. With 65,536, the scenario `commit_rate_recovers_after_repeated_stalls` had 1.129 sends per payment, against a bound of 1.05.
 Of its seeds 0 to 7, none exceeded the bound with the former limit, one with 65,536, and another with 73,728. So that bound is within the system's variation, and the resends after stalls remain to be fixed.
-The smaller write is the next fix to make: in one run each, it lowered twelve overloaded nodes from 5,564 to 2,860 MiB, and three from 2,838 to 1,702. The slowest memory test has not run with it.
+In one run each, the smaller write lowered twelve overloaded nodes from 5,564 to 2,860 MiB, and three from 2,838 to 1,702.

@@ -189,7 +189,7 @@ The new commit's runs had no violation. The other's verification was cut off.
 At 1M/s, one node finished last in 94% of the blocks. The hosts took up to half of a single node's time.
 
 **No gain in throughput shows on these machines, and a loss is not excluded.** The new commit's hosts took 8.1 cores instead of 3.1, which may explain its lower rate.
-But its blocks also queued for twice as long, and it sent each payment 1.07 times, so the changes to the window are a suspect. Deciding that needs alternating runs.
+But its blocks also queued for twice as long, and it sent each payment 1.07 times, so the changes to the window are a suspect. [Alternating runs](bug-tail-1-some-writes-wait-on-idle-nodes.md) later showed no loss.
 
 On another set, whose hosts took 9 to 10 cores, 1M/s for 35 s had a write p99 of 573 ms with `5fbb0534`, and 5.6 s with nearly the new commit. A few percent of the writes waited, from the moment when two nodes were substituted.
 The guess is that their siblings' credit grew too slowly. Two runs on a third set, one of them with induced stalls, had 397 and 602 ms. This is unexplained.
