@@ -182,7 +182,7 @@ def test_memory_is_constant_under_overload_once_the_caches_are_full():
 @pytest.mark.known_bug("memory-1")
 @pytest.mark.resources(seconds=105, core_count=2, memory_gib=12)
 def test_memory_of_a_new_cluster_grows_only_by_its_cached_history():
-    """Without the pauses, whose backlogs raise the heap's high-water mark, it grows by 29 to 43%."""
+    """The pauses raise the heap's high-water mark. Without them, it grows by 29 to 43%."""
     node_cores = [CORES[:1]] * 3
     rate = int(2 * measure_peak_capacity(node_cores))
     cluster = start_load_cluster(node_cores)
