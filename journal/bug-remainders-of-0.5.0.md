@@ -15,8 +15,6 @@ A linked ID is the remainder of a bug whose main cause is fixed.
 | listed-10 | A memory or CPU fault hits one replica outside the account checksums. | A read, lookup, snapshot or repair is wrong. |
 | [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md) | A ClickHouse setting that the indexer does not know truncates or caches results. | Entries or balances are wrong, with status 200. |
 | listed-12 | A file is copied over a running SQLite index, within one checkpoint. | Statements are wrong until the next audit. |
-| listed-13 | About 60 sweeps form a chain, with shared sources and nearly full destinations. | After 32 passes, a sweep commits less than its allowance. |
-| listed-15 | Two IDs of a namespace map to one ledger-wide ID (once in 18 years at 2M/s), or two keys of a payment to one settlement ID (2^-40). | The second gets `id_conflict`. With equal bodies, it is answered as committed, and moves nothing. |
 | [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md) | All voters restart, one is declared lost, and the other two clocks differ. | Block time, expiries and period limits follow the earlier clock. |
 
 ## Security
