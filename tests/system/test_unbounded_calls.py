@@ -57,15 +57,14 @@ def test_asyncio_client_works_after_a_cancellation_of_all_tasks():
     check_promise(pending_count == 0, f"{pending_count} calls with timeout=2 still wait after 8 s")
 
 
-def test_typescript_call_fails_over_while_it_waits_for_a_connection():
-    cluster = start_small_ledger({7: 100, 8: 0})
-    ports = [allocate_port(), allocate_port()]
-    gateways = [start_https_gateway(cluster, port) for port in ports]
+def check_typescript_failover(cluster, first_gateway, first_url):
+    port = allocate_port()
+    start_https_gateway(cluster, port)
     cluster.commit_operations([build_transfer(7, 8, id="order")])
-    gateways[0].send_signal(signal.SIGSTOP)
+    first_gateway.send_signal(signal.SIGSTOP)
     options = {
         "module": str(SOURCE_DIRECTORY / "clients/typescript/dist/src/index.js"),
-        "urls": [f"https://127.0.0.1:{port}" for port in ports],
+        "urls": [first_url, f"https://127.0.0.1:{port}"],
         "token": cluster.token,
         "ca": (cluster.directory / "authority.pem").read_text(),
         # The 256 connections need 12 attempt timeouts for the 3,000 reads.
@@ -75,6 +74,17 @@ def test_typescript_call_fails_over_while_it_waits_for_a_connection():
     resolve_path("program.mjs").write_text(TYPESCRIPT_PROGRAM)
     status = run_program("node", "program.mjs", json.dumps(options)).stdout
     check_promise(status == "committed", f"beside a healthy gateway, the payment is {status}")
+
+
+def test_typescript_call_fails_over_while_it_waits_for_a_connection():
+    cluster, port = start_small_ledger({7: 100, 8: 0}), allocate_port()
+    gateway = start_https_gateway(cluster, port)
+    check_typescript_failover(cluster, gateway, f"https://127.0.0.1:{port}")
+
+
+def test_typescript_call_fails_over_from_a_paused_gateway_that_accepts_connections():
+    cluster = start_small_ledger({7: 100, 8: 0})
+    check_typescript_failover(cluster, cluster.start_gateway(), cluster.get_url("gateway"))
 
 
 def test_batch_with_many_requests_under_one_settlement_key_finishes():

@@ -39,7 +39,6 @@ export class ConnectionPool {
       openSocket(options, (error, socket) => {
         this.#connectingCount--;
         if (error) return callback(new ConnectError(error), null);
-        this.#responseTime = performance.now();
         callback(null, socket);
         this.#startWaitingRequests();
       });
