@@ -17,16 +17,23 @@ from harness.small_ledger import start_small_ledger
 pytestmark = pytest.mark.resources(seconds=30, core_share=0.125)
 
 
-@pytest.mark.known_bug("scopes-2")
 def test_admin_certificate_with_an_expiry_ends_a_halt():
     cluster = start_small_ledger({1: 0}, node_count=3)
     options = ["--name", "operator", "--role", "admin", "--expires-in", "90d"]
     cluster.run_command("certificate", "issue", *options)
+    for name, lifetime in [("expired", "1s"), ("revoked", "90d")]:
+        options = ["--name", name, "--role", "admin", "--expires-in", lifetime]
+        cluster.run_command("certificate", "issue", *options)
+    cluster.run_command("certificate", "revoke", "revoked")
     cluster.run_command("status", profile="operator")
     cluster.kill_nodes(1, 2, 3)
     cluster.start_nodes(1, 2)
     is_waiting = poll_until(lambda: "node 3" in str(cluster.get_status()["waiting_for"]), 60)
     require_condition(is_waiting, f"the cluster does not wait for node 3: {cluster.get_status()}")
+    for profile in ("expired", "revoked"):
+        arguments = ["--timeout", "2s", "node", "declare-lost", 3]
+        result = cluster.run_command(*arguments, profile=profile, check=False)
+        check_promise(result.returncode != 0, f"the {profile} certificate has declared a loss")
     arguments = ["--timeout", "10s", "node", "declare-lost", 3]
     result = cluster.run_command(*arguments, profile="operator", check=False)
     check_promise(result.returncode == 0, format_result(result))

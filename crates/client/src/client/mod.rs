@@ -81,8 +81,11 @@ impl Client {
         let max_pending_count = options.max_pending_count;
         let SeedAnswer { config, status } =
             query_seeds(&endpoint, profile, options.timeout).await?;
-        let scope =
-            (config.audit_log.actors.find_certificate_scope(&principal)).ok_or_else(|| {
+        // A starting node has an admin certificate's record, but no actors.
+        let record = config.certificates.iter().find(|record| record.get_principal() == principal);
+        let scope = (config.audit_log.actors.find_certificate_scope(&principal))
+            .or_else(|| Some(record?.get_scope()))
+            .ok_or_else(|| {
                 ClientError::Credentials("the cluster has no scope for the certificate".into())
             })?;
         let timeout = options.resolve_timeout(config.block_interval);
