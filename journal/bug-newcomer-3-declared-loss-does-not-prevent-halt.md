@@ -27,4 +27,5 @@ The first version vacated a seat only once its reports were overdue. The system 
 A majority of old disks from the time of a vacancy now recovers without the third node, which is [outside the promises](bug-listed-5-old-disks-without-a-newer-archive.md).
 
 **Tests.** `test_voter_that_is_declared_lost_does_not_halt_a_later_recovery`, `loss_declaration_with_a_quorum_covers_every_later_recovery`, and four scenarios beside it for the node's return.
-`keeps_one_history_when_a_lost_voter_returns` rolls back other disks at random.
+`keeps_one_history_when_a_lost_voter_returns` rolls back other disks at random. It and `keeps_one_history_and_recovers` each passed 3,000 further seeds.
+If a recovery gives the returned node a member, `recovery_gives_no_vote_to_a_lost_voter_that_has_returned` loses commits. The 60 default seeds do not detect that.
