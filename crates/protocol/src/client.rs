@@ -190,8 +190,8 @@ pub enum Response {
     AuditLog(#[serde(with = "crate::extensible")] Vec<AuditEvent>),
     /// Ends a read whose minimum block the replica lacks. These siblings have it, the nearest first.
     Redirect(Vec<NodeId>),
-    /// Precedes the outcomes of the operations that repeat a settlement of release 0.3.0 or 0.4.0, and
-    /// has the IDs under which those are stored.
+    /// Precedes the outcomes of the settlements that repeat one of release 0.3.0 or 0.4.0, or whose
+    /// derived ID is occupied. A settlement is stored under the last ID that its request has got.
     LegacyIds(Vec<(u32, PaymentId)>),
     /// For a non-empty prefix of the request's payments.
     LegacySettlements(Vec<Option<PaymentSettlements>>),

@@ -130,8 +130,10 @@ impl Session {
             }
             Response::Redirect(nodes) => dispatcher.redirect_task(now, id, &nodes),
             Response::LegacyIds(ids) => {
-                if let Owner::Batch { origins, .. } = &tracked.task.owner {
-                    self.submissions.record_legacy_ids(origins, &ids);
+                if let Owner::Batch { origins, announced_ids, .. } = &mut tracked.task.owner {
+                    for (index, id) in ids {
+                        announced_ids.insert((attempt_number, origins[index as usize]), id);
+                    }
                 }
             }
             Response::Executed { .. } | Response::Resolved { .. } | Response::Replayed { .. } => {
@@ -200,9 +202,11 @@ impl Session {
         // Outcomes can follow a rejection, but the node will not send the remaining ones.
         let is_rejected = attempt_number <= tracked.rejected_attempt_number;
         let history = tracked.history;
-        let Owner::Batch { origins, missing_parents, .. } = &mut tracked.task.owner else {
+        let Owner::Batch { origins, missing_parents, announced_ids, .. } = &mut tracked.task.owner
+        else {
             unreachable!("only a batch accepts outcomes");
         };
+        self.submissions.record_legacy_ids(announced_ids, attempt_number);
         let (newest_block, may_be_pending) = match response {
             Response::Executed { block, exceptions } => {
                 self.submissions.record_execution(

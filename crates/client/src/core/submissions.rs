@@ -15,7 +15,7 @@ use mergeledger_types::{
 };
 
 use super::calls::{CallTable, Origin, Slot};
-use super::task::{AttemptHistory, MissingParents, Owner, Target, Task, TrackedTask};
+use super::task::{AnnouncedIds, AttemptHistory, MissingParents, Owner, Target, Task, TrackedTask};
 use super::{CallId, CallerId, ClientOutput};
 use crate::{ClientError, SubmitResult};
 
@@ -195,14 +195,17 @@ impl Submissions {
         }
     }
 
-    /// `ids` must be within the batch.
-    pub fn record_legacy_ids(&mut self, origins: &[Origin], ids: &[(u32, PaymentId)]) {
-        for &(index, id) in ids {
-            let origin = origins[index as usize];
-            if let Some(call) = self.calls.get_call(origin.slot) {
-                call.legacy_ids.push((origin.index, id));
-            }
-        }
+    /// Precedes the outcomes of the attempt `attempt_number`, and gives its IDs to the operations that
+    /// have no result yet. Any later attempt that delivers the outcome replaces such an ID with its own.
+    pub fn record_legacy_ids(&mut self, announced_ids: &mut AnnouncedIds, attempt_number: u16) {
+        announced_ids.retain(|&(number, origin), &mut id| {
+            let call = self.calls.get_call(origin.slot);
+            let Some(call) = call.filter(|call| call.is_pending[origin.index as usize]) else {
+                return false;
+            };
+            call.legacy_ids.extend((number == attempt_number).then_some((origin.index, id)));
+            true
+        });
     }
 
     /// Follows the last answer for a batch.
@@ -377,6 +380,7 @@ impl Stage {
             origins: self.origins.clone(),
             cost,
             missing_parents: MissingParents::new(),
+            announced_ids: AnnouncedIds::new(),
         };
         self.leg_count = 0;
         self.operations.clear();

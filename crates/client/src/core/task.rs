@@ -6,7 +6,9 @@ use std::time::Duration;
 use mergeledger_protocol::client::{
     Answer, ArchiveReadState, BlockSelector, Query, Request, RequestId, Response,
 };
-use mergeledger_types::{BlockNumber, MonotonicTime, NodeId, Outcome, SettlementRange, ShardId};
+use mergeledger_types::{
+    BlockNumber, MonotonicTime, NodeId, Outcome, PaymentId, SettlementRange, ShardId,
+};
 
 use super::calls::{Origin, Slot};
 use super::{CallId, CallerId};
@@ -34,6 +36,10 @@ pub enum Target {
 /// A batch's refusals as `PaymentNotFound`, which wait for its other results.
 pub type MissingParents = BTreeMap<Origin, Outcome>;
 
+/// The IDs that nodes have announced for a batch's settlements, by attempt number. An ID is final only
+/// once its own attempt delivers the outcome.
+pub type AnnouncedIds = BTreeMap<(u16, Origin), PaymentId>;
+
 /// The consumer of a task's responses.
 pub enum Owner {
     Batch {
@@ -41,6 +47,7 @@ pub enum Owner {
         origins: Vec<Origin>,
         cost: u64,
         missing_parents: MissingParents,
+        announced_ids: AnnouncedIds,
     },
     Read(BlockSelector, Vec<Origin>),
     Barrier(Vec<Slot>),

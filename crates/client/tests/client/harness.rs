@@ -7,7 +7,7 @@ use std::time::Duration;
 use mergeledger_client::core::{CallId, CallerId, ClientCore, ClientOutput, Reply};
 use mergeledger_client::{ClientError, ClientOptions, SubmitResult};
 use mergeledger_protocol::client::{RequestFrame, ResponseFrame};
-use mergeledger_types::{MonotonicTime, NodeId, OperationTable, Role};
+use mergeledger_types::{MonotonicTime, NodeId, OperationTable, PaymentId, Role};
 
 use crate::fake_cluster::FakeCluster;
 use crate::fake_ledger::create_transfers;
@@ -33,6 +33,7 @@ pub struct Submission {
     pub start_millis: u64,
     pub end_millis: Option<u64>,
     pub results: Vec<Option<SubmitResult>>,
+    pub legacy_ids: BTreeMap<u32, PaymentId>,
 }
 
 pub struct Harness {
@@ -103,8 +104,15 @@ impl Harness {
             operations,
         );
         let results = vec![None; operations.len()];
-        self.submissions
-            .insert(call, Submission { start_millis: self.now_millis, end_millis: None, results });
+        self.submissions.insert(
+            call,
+            Submission {
+                start_millis: self.now_millis,
+                end_millis: None,
+                results,
+                legacy_ids: BTreeMap::new(),
+            },
+        );
         call
     }
 
@@ -181,11 +189,12 @@ impl Harness {
                     self.sent_frames.push((self.now_millis, node, frame.clone()));
                     self.requests.push((node, frame));
                 }
-                ClientOutput::Results { call, results, unknown_cause, is_last, .. } => {
+                ClientOutput::Results { call, results, unknown_cause, is_last, legacy_ids } => {
                     let has_unknown = results.iter().any(|entry| entry.1 == SubmitResult::Unknown);
                     assert_eq!(unknown_cause.is_some(), has_unknown);
                     self.unknown_causes.extend(unknown_cause);
                     let submission = self.submissions.get_mut(&call).unwrap();
+                    submission.legacy_ids.extend(legacy_ids);
                     for (index, result) in results {
                         assert_eq!(submission.results[index as usize].replace(result), None);
                     }

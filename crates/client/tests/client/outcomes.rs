@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergeledger_client::{ClientError, ClientOptions, Consistency, Rejection, SubmitResult};
-use mergeledger_protocol::client::{OperationResult, Response, ResponseFrame};
+use mergeledger_protocol::client::{OperationResult, Request, Response, ResponseFrame};
 use mergeledger_types::{
     AccountId, Action, AssetId, BlockNumber, Body, Denial, InvalidOperation, Leg, MAX_AMOUNT,
     NodeId, Operation, OperationTable, Outcome, PaymentId, Refusal, RefusalReason, Role,
@@ -317,5 +317,37 @@ fn missing_parent_is_reported_only_once_its_batch_cannot_be_resent() {
             true => assert_eq!(result.get_outcome(), Some(Outcome::Refused { block, refusal })),
             false => assert_eq!(result, get_stored_result(&harness, ids[0], false)),
         }
+    }
+}
+
+/// keys-1. An attempt at a lagging node can announce an ID that another key has taken since.
+#[test]
+fn stored_id_is_that_of_the_attempt_that_delivers_the_outcome() {
+    for (answering_index, other_index) in [(0, 1), (1, 0)] {
+        let mut harness = Harness::new(3);
+        harness.link_faults.insert(FIRST_NODE, LinkFault::Paused);
+        let call = harness.submit_operations(&create_transfers(0..1));
+        let list_attempts = |harness: &Harness| {
+            let requests = (harness.sent_frames.iter())
+                .flat_map(|(_, node, frame)| frame.requests.iter().map(move |it| (*node, it)));
+            let submissions = requests.filter(|(_, it)| matches!(it.1, Request::Submit { .. }));
+            Vec::from_iter(submissions.map(|(node, request)| (node, request.0)))
+        };
+        harness.wait_until(|harness| list_attempts(harness).len() == 2);
+        let attempts = list_attempts(&harness);
+        let announce_id = |id| Response::LegacyIds(vec![(0, PaymentId(id))]);
+        for (index, response) in [
+            (answering_index, announce_id(1)),
+            (answering_index, announce_id(2)),
+            (other_index, announce_id(1)),
+            (answering_index, Response::Executed { block: BlockNumber(1), exceptions: Vec::new() }),
+        ] {
+            let (node, request) = attempts[index];
+            let (responses, submit_deadline_micros) = (vec![(request, response)], u64::MAX);
+            let frame = ResponseFrame { responses, submit_deadline_micros, ..Default::default() };
+            harness.core.handle_frame(harness.get_time(), node, frame);
+        }
+        harness.wait_for_results(call);
+        assert_eq!(harness.submissions[&call].legacy_ids, [(0, PaymentId(2))].into());
     }
 }
