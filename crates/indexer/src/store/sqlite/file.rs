@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use mergeledger_types::Lineage;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior};
 use rustix::io::Errno;
 
 use super::audit::is_corruption;
 use super::get_unsigned;
+use super::open_watch::OpenWatch;
 use crate::store::{StoreError, TABLE_NAMES, check_lineage};
 
 const SCHEMA_VERSION: i32 = 2;
@@ -67,6 +68,13 @@ const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The inode, and the time of its last change.
 type FileVersion = (u64, [i64; 2]);
 
+/// How a check finds another program's write to the main file, which only a checkpoint changes.
+enum FileGuard {
+    Version(FileVersion),
+    /// During a checkpoint.
+    Watch(OpenWatch),
+}
+
 pub(super) struct OpenFile {
     path: PathBuf,
     idle_readers: Mutex<Vec<Connection>>,
@@ -75,8 +83,9 @@ pub(super) struct OpenFile {
     monitor: Mutex<Connection>,
     /// Dropped after the connections, because closing it releases their POSIX locks.
     file: File,
-    /// Only a checkpoint changes the main file. `None` during one.
-    file_version: Mutex<Option<FileVersion>>,
+    file_guard: Mutex<FileGuard>,
+    /// Exclusive during a checkpoint, because its [`OpenWatch`] would report a new connection.
+    open_lock: RwLock<()>,
     /// Of `writer`. The commit of any other connection changes it.
     data_version: i64,
     /// True while `writer` has checked `data_version`, and excludes other writers.
@@ -156,7 +165,8 @@ impl OpenFile {
         Ok(Self {
             path: path.clone(),
             idle_readers: Mutex::default(),
-            file_version: Some(get_file_version(&file.metadata()?)).into(),
+            file_guard: FileGuard::Version(get_file_version(&file.metadata()?)).into(),
+            open_lock: RwLock::default(),
             writer: writer.into(),
             file,
             data_version,
@@ -199,12 +209,15 @@ impl OpenFile {
         read: impl FnOnce(&Connection) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
         let idle_reader = self.idle_readers.lock().pop();
-        let open_reader =
-            || Connection::open_with_flags(&self.path, OpenFlags::SQLITE_OPEN_READ_WRITE);
-        let reader = idle_reader.map_or_else(open_reader, Ok)?;
+        let reader = idle_reader.map_or_else(|| self.open_connection(), Ok)?;
         let value = read(&reader)?;
         self.idle_readers.lock().push(reader);
         Ok(value)
+    }
+
+    fn open_connection(&self) -> rusqlite::Result<Connection> {
+        let _open_guard = self.open_lock.read();
+        Connection::open_with_flags(&self.path, OpenFlags::SQLITE_OPEN_READ_WRITE)
     }
 
     pub fn run_transaction(
@@ -229,10 +242,25 @@ impl OpenFile {
         if append_suffix(&self.path, "-wal").metadata()?.len() <= MAX_LOG_BYTES.into() {
             return Ok(());
         }
+        self.run_checkpoint(|connection| connection.execute_batch("PRAGMA wal_checkpoint"))
+    }
+
+    fn run_checkpoint(
+        &self,
+        write_pages: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> Result<(), StoreError> {
+        // Queries keep all idle connections, because they cannot open one until the end.
+        let connection = self.open_connection()?;
+        let open_guard = self.open_lock.write();
+        let watch = OpenWatch::start_watch(&self.path)?;
         self.check_file_version()?;
-        *self.file_version.lock() = None;
-        let result = self.run_reader(|reader| reader.execute_batch("PRAGMA wal_checkpoint"));
-        *self.file_version.lock() = Some(get_file_version(&self.file.metadata()?));
+        *self.file_guard.lock() = FileGuard::Watch(watch);
+        let result = write_pages(&connection);
+        let version = get_file_version(&self.file.metadata()?);
+        // After an event, the watch stays, so every later check fails too.
+        self.check_file_version()?;
+        *self.file_guard.lock() = FileGuard::Version(version);
+        drop(open_guard);
         // SQLite does not sync a checkpoint that a reader has kept from completing.
         self.file.sync_data()?;
         Ok(result?)
@@ -274,13 +302,15 @@ impl OpenFile {
         if self.needs_audit.load(Ordering::SeqCst) {
             return Err(StoreError::from_due_audit());
         }
-        let expected = self.file_version.lock();
-        let actual = get_file_version(&self.path.metadata()?);
-        if expected.is_some_and(|expected| expected != actual) {
-            let path = self.path.display();
-            return Err(StoreError::Changed(format!("{path} was replaced or modified")));
-        }
-        Ok(())
+        let change = match &*self.file_guard.lock() {
+            FileGuard::Version(expected) => (*expected != get_file_version(&self.path.metadata()?))
+                .then_some("replaced or modified"),
+            FileGuard::Watch(watch) => {
+                watch.has_event()?.then_some("opened by another program during a checkpoint")
+            }
+        };
+        let path = self.path.display();
+        change.map_or(Ok(()), |change| Err(StoreError::Changed(format!("{path} was {change}"))))
     }
 
     fn check_data_version(&self, writer: &Connection) -> Result<(), StoreError> {
@@ -347,4 +377,79 @@ fn find_changed_table(connection: &Connection) -> Result<Option<&'static str>, S
         }
     }
     Ok(None)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    /// Returns the file, whose log has a transaction, and the main file's earlier content.
+    fn create_index(directory: &Path) -> (OpenFile, Vec<u8>) {
+        let file = OpenFile::open(&directory.join("index.sqlite"), &mut None).unwrap();
+        let earlier_bytes = fs::read(&file.path).unwrap();
+        file.claim_file(Lineage(1)).unwrap();
+        (file, earlier_bytes)
+    }
+
+    fn write_pages(connection: &Connection) -> rusqlite::Result<()> {
+        connection.execute_batch("PRAGMA wal_checkpoint")
+    }
+
+    fn needs_audit(file: &OpenFile) -> bool {
+        matches!(file.check_integrity(), Err(StoreError::Changed(_)))
+    }
+
+    /// listed-12
+    #[test]
+    fn copy_within_a_checkpoint_fails_the_checks_during_and_after_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, earlier_bytes) = create_index(directory.path());
+        let mut target = None;
+        _ = file.run_checkpoint(|connection| {
+            write_pages(connection)?;
+            assert!(!needs_audit(&file));
+            target
+                .insert(File::create(&file.path).unwrap())
+                .write_all_at(&earlier_bytes, 0)
+                .unwrap();
+            assert!(needs_audit(&file), "the copy is unnoticed during the checkpoint");
+            Ok(())
+        });
+        assert!(needs_audit(&file), "the copy is unnoticed after the checkpoint");
+    }
+
+    /// listed-12
+    #[test]
+    fn copy_that_opened_the_file_before_a_checkpoint_and_ends_within_it_is_found() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, earlier_bytes) = create_index(directory.path());
+        let target = OpenOptions::new().write(true).open(&file.path).unwrap();
+        _ = file.run_checkpoint(move |connection| {
+            write_pages(connection)?;
+            target.write_all_at(&earlier_bytes, 0).unwrap();
+            drop(target);
+            Ok(())
+        });
+        assert!(needs_audit(&file));
+    }
+
+    #[test]
+    fn queries_beside_checkpoints_cause_no_audit() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, _) = create_index(directory.path());
+        let run_query = || file.run_reader(|it| it.execute_batch("SELECT * FROM owner")).unwrap();
+        for _ in 0..4 {
+            thread::scope(|scope| {
+                let result = file.run_checkpoint(|connection| {
+                    (0..4).for_each(|_| _ = scope.spawn(run_query));
+                    write_pages(connection)
+                });
+                result.unwrap();
+            });
+            file.claim_file(Lineage(1)).unwrap();
+            file.check_integrity().unwrap();
+        }
+    }
 }

@@ -4,6 +4,7 @@
 
 mod audit;
 mod file;
+mod open_watch;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
