@@ -452,6 +452,12 @@ fn changed_table_of_a_current_engine_gives_the_right_answer_or_an_error() {
             "",
         ),
         ("SET read_overflow_mode = 'break'", "SET read_overflow_mode = 'throw'"),
+        // It reverses every result. The first statement sets limits, which must be accepted.
+        (
+            "SET max_memory_usage = 8000000000, max_execution_time = 600, log_queries = 0; \
+             SET order = 'rowNumberInAllBlocks() DESC'",
+            "SET order = ''",
+        ),
         ("CREATE ROW POLICY recent ON $ USING code = 9 TO ALL", "DROP ROW POLICY recent ON $"),
     ];
     assert_changes_give_right_answer_or_error(

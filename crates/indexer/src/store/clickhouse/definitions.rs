@@ -8,19 +8,46 @@ use super::database::Database;
 use super::schema::{TABLE_KEYS, format_engine};
 use crate::store::StoreError;
 
-/// Selects the settings that truncate, filter or cache a result without an error.
-const UNSUPPORTED_SETTING_CONDITION: &str = "changed AND (\
-    name LIKE '%overflow_mode%' AND value != 'throw' \
+/// Regular expressions for the settings that may have any value. Every other one may truncate,
+/// filter or cache a result without an error, also one that a later server adds.
+const PERMITTED_SETTING_NAMES: [&str; 8] = [
+    // A query that exceeds a limit fails, because each overflow mode must be `throw`.
+    "max_(rows|bytes)_(to|in|before|ratio_before)_.*|max_result_(rows|bytes)|max_partitions_.*",
+    "max_.*(memory|threads|bandwidth|block_size|execution|concurrent_queries|temporary|ast_).*",
+    "max_(query_size|sessions_for_user|.*_size_to_drop)|min_(insert_block_size|execution)_.*",
+    ".*timeout.*|priority|os_thread_priority|workload|queue_max_wait_ms|load_balancing",
+    "log_.*|.*_profiler_.*|opentelemetry_.*|send_logs_level|allow_introspection_functions",
+    "use_uncompressed_cache|enable_http_compression|.*_read_method|add_http_cors_header",
+    "readonly|allow_ddl|insert_quorum|(mutations|alter)_sync",
+    // The embedded engine sets these.
+    "database|implicit_select|serialize_query_plan",
+];
+/// With any other name, only the value that turns the feature off is permitted.
+const DISABLED_SETTING_CONDITION: &str = "name LIKE '%overflow_mode%' AND value = 'throw' \
     OR name IN ('limit', 'offset', 'use_query_cache', 'additional_table_filters', \
-    'additional_result_filter') AND value NOT IN ('0', '', '{}'))";
+    'additional_result_filter', 'filter', 'order', 'async_insert', 'final') \
+    AND value IN ('0', '', '{}')";
+
+fn check_settings(database: &Database) -> Result<(), StoreError> {
+    // The reply is exactly one row with this prefix, so a setting cannot hide itself by omitting rows.
+    const PREFIX: &str = "settings:";
+    let lines = database.read_lines(&format!(
+        "SELECT concat('{PREFIX}', arrayStringConcat(groupArray(name), ', ')) FROM system.settings \
+         WHERE changed AND NOT (match(name, '^({})$') AND name NOT LIKE '%overflow_mode%' \
+         OR {DISABLED_SETTING_CONDITION})",
+        PERMITTED_SETTING_NAMES.join("|")
+    ))?;
+    let message = match lines.concat().strip_prefix(PREFIX) {
+        Some("") => return Ok(()),
+        Some(names) => format!("the setting {names} can change results"),
+        None => "a setting has removed the result of a query of system.settings".to_owned(),
+    };
+    Err(StoreError::ClickHouse(format!("{message}; remove it from the profile")))
+}
 
 /// Further columns, indexes and codecs are accepted, because queries name their columns.
 pub(super) fn check_definitions(database: &Database) -> Result<(), StoreError> {
-    let sql = format!("SELECT name FROM system.settings WHERE {UNSUPPORTED_SETTING_CONDITION}");
-    if let Some(name) = database.read_lines(&sql)?.pop() {
-        let message = format!("the setting {name} can change results; remove it from the profile");
-        return Err(StoreError::ClickHouse(message));
-    }
+    check_settings(database)?;
     for (table, key) in TABLE_KEYS {
         if let Some(difference) = find_difference(database, table, key)? {
             return Err(StoreError::ClickHouse(format!(
