@@ -86,10 +86,17 @@ impl Plan {
     ) -> anyhow::Result<Self> {
         let shards: Vec<_> = point.get_shard_count().iter_shards().collect();
         let confirmed = ConfirmedCheckpoints::read(archive, point, block)?;
-        let checkpoints = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
-            Ok(confirmed.list_existing(shard)?.first().map(|it| it.0).unwrap_or_default())
-        })?;
         losses.retain(|loss| loss.first_block <= block);
+        // No point names a checkpoint without a hash, so a copy of the cluster may have written it.
+        // It is loaded only if history cannot replace it, or from an offline backup, which has one writer.
+        let needs_hash = point.id == point.lineage
+            && point.origin.is_none()
+            && point.replay_start_block == Some(BlockNumber(0))
+            && losses.is_empty();
+        let checkpoints = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
+            let mut checkpoints = confirmed.list_existing(shard)?.into_iter().map(|it| it.0);
+            Ok(checkpoints.find(|it| it.object_hash.is_some() || !needs_hash).unwrap_or_default())
+        })?;
         let (url, point) = (archive.get_url().clone(), point.clone());
         Ok(Self {
             url,

@@ -373,6 +373,45 @@ fn restore_loads_only_a_checkpoint_that_the_point_or_the_head_names() {
     assert!(error.contains("not the checkpoint that the replicas have confirmed"), "{error}");
 }
 
+/// Returns the checkpoints' blocks of a restore from a point that names none, as those of 0.4.0.
+fn plan_beside_foreign_checkpoint(replay_start_block: u64) -> Vec<BlockNumber> {
+    let (_directory, archive) = create_archive();
+    let replay_start_block = Some(BlockNumber(replay_start_block));
+    let point = RestorePoint { replay_start_block, ..write_chain(&archive, 5) };
+    let objects = BackupObjects { archive: &archive, id: LINEAGE };
+    objects.write_checkpoint(ShardId(0), BlockNumber(4), vec![1]).unwrap();
+    Plan::new(&archive, &point, Vec::new(), point.get_block()).unwrap().list_checkpoint_blocks()
+}
+
+/// safety-3
+#[test]
+fn restore_replays_complete_history_instead_of_an_unnamed_checkpoint() {
+    assert_eq!(plan_beside_foreign_checkpoint(0), [BlockNumber(0)]);
+}
+
+/// safety-3
+#[test]
+#[should_panic(expected = "the plan has the foreign checkpoint")]
+fn known_bug_restore_that_needs_an_unnamed_checkpoint_loads_no_foreign_one() {
+    let blocks = plan_beside_foreign_checkpoint(2);
+    assert_ne!(blocks, [BlockNumber(4)], "the plan has the foreign checkpoint");
+}
+
+/// known-6
+#[test]
+#[should_panic(expected = "a corrupt object is called restorable")]
+fn known_bug_requested_audit_finds_silent_corruption_of_an_old_object() {
+    let (directory, archive) = create_archive();
+    let point = write_large_chain(&archive, 3);
+    let mut auditor = Auditor::new(archive, LINEAGE);
+    // The limit is scaled to 512 KiB, which covers at most one of these objects.
+    auditor.max_reread_bytes /= 128;
+    assert_eq!(find_periodic_limit(&mut auditor, &point), None);
+    flip_last_bit(&get_object_path(directory.path(), 1), |time| time);
+    let limit = auditor.audit_point(&point, true).unwrap().limit;
+    assert!(limit.is_some(), "a corrupt object is called restorable");
+}
+
 /// seals-6
 #[test]
 fn audit_changes_nothing_in_an_outdated_copy() {
