@@ -9,7 +9,7 @@ use mergeledger_executor::BlockResults;
 use mergeledger_protocol::client::OperationResult;
 use mergeledger_protocol::decisions::{EncodedExceptions, EntryDecisions};
 use mergeledger_protocol::peer::ExchangeBundle;
-use mergeledger_types::BlockNumber;
+use mergeledger_types::{Account, BlockNumber};
 
 use crate::context::Context;
 use crate::exchange::{Exchange, Waiter};
@@ -70,6 +70,8 @@ pub enum PlantedBug {
     MismatchStopsWriter,
     /// A parent has the state that the writer found, without the settlements of later blocks.
     ParentStateOmitsIdWindow,
+    /// A transient fault on one replica: the next inline read has wrong balances.
+    NextReadFlipsBit,
 }
 
 thread_local! {
@@ -82,6 +84,17 @@ pub fn plant_bug(bug: PlantedBug) {
 
 pub(crate) fn is_planted(bug: PlantedBug) -> bool {
     PLANTED_BUG.get() == Some(bug)
+}
+
+/// Implements [`PlantedBug::NextReadFlipsBit`].
+pub(crate) fn corrupt_accounts(mut accounts: Vec<Option<Account>>) -> Vec<Option<Account>> {
+    if is_planted(PlantedBug::NextReadFlipsBit) {
+        for account in accounts.iter_mut().flatten() {
+            account.balance ^= 1;
+            PLANTED_BUG.set(None);
+        }
+    }
+    accounts
 }
 
 /// Implements [`PlantedBug::CurrentBlockIsWatermark`].

@@ -37,6 +37,8 @@ impl OpenShard {
         let Some(accounts) = state.ledger.read_accounts(block, ids) else { return false };
         drop(state);
         *inline_cost_sum = cost_sum;
+        #[cfg(feature = "planted-bugs")]
+        let accounts = crate::planted_bugs::corrupt_accounts(accounts);
         let response = Response::Answer { block, answer: Answer::Accounts(accounts) };
         if block <= self.get_verified_block() {
             context.outgoing.send_response(query.address, response);

@@ -28,6 +28,16 @@ fn known_bug_wrong_search_of_the_accepting_replica_pays_no_id_twice() {
     assert_eq!(balance, OPENING_BALANCE - 1, "one replica's wrong search has paid an ID twice");
 }
 
+/// listed-10. The fault follows the check of the accounts' checksums, and hits one replica once.
+#[test]
+#[should_panic(expected = "one replica's fault has changed a read")]
+fn known_bug_transient_fault_of_one_replica_changes_no_read() {
+    let ledger = &mut Ledger::new(ClusterParameters::new(3, 3, 1, 0), 0);
+    assert_eq!(ledger.read_balance(0), OPENING_BALANCE);
+    plant_bug(PlantedBug::NextReadFlipsBit);
+    assert_eq!(ledger.read_balance(0), OPENING_BALANCE, "one replica's fault has changed a read");
+}
+
 /// listed-2
 #[test]
 #[should_panic(expected = "the outcomes were lost with the archive")]
