@@ -1,6 +1,6 @@
 # listed-2: A lost archive object of locally deleted blocks loses their outcomes
 
-Status: open. It has no fix while the archive holds the only copy. Found by a model that read the manual.
+Status: open. No recovery exists once the only copy is lost. Prevention by a second copy is left to try, and was not attempted. Found by a model that read the manual.
 
 **How it shows.** With `local_history_mib` on every replica, an object is lost or corrupt after they have deleted its blocks. Balances stay right and nothing is paid twice, but those records are gone, and their IDs get no outcome.
 

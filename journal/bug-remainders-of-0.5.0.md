@@ -10,11 +10,6 @@ A linked ID is the remainder of a bug whose main cause is fixed.
 
 | ID | Trigger | Effect |
 | --- | --- | --- |
-| [safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md) | A restore uses a restore point of 0.4.0 or earlier, in an archive to which another copy wrote checkpoints. | Accounts have the copy's limits. |
-| [known-6](bug-known-6-audit-misses-silent-corruption.md) | An archive object older than the newest 64 MiB is corrupted, and keeps its size and time. | `status` and `backup create` call it restorable until the scrub reads it, normally within a week. The restore fails. |
-| listed-10 | A memory or CPU fault hits one replica outside the account checksums. | A read, lookup, snapshot or repair is wrong. |
-| [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md) | A ClickHouse setting that the indexer does not know truncates or caches results. | Entries or balances are wrong, with status 200. |
-| listed-12 | A file is copied over a running SQLite index, within one checkpoint. | Statements are wrong until the next audit. |
 | [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md) | All voters restart, one is declared lost, and the other two clocks differ. | Block time, expiries and period limits follow the earlier clock. |
 
 ## Security

@@ -24,6 +24,18 @@ Rebuilding a changed table automatically: that deletes an operator's table, whic
 
 **Cost,** not measured: one more metadata query per check on 18.16, and four on later servers. A check that sees a part of an unfinished insert waits for that insert.
 
-**What remains.** Settings that truncate or cache results are still a list of names. A server that computes wrongly is not detected.
+**What remains.** A server that computes wrongly is not detected, nor is a setting that is changed and reset between two checks.
 
 **Tests.** `changed_table_gives_the_right_answer_or_an_error` on 18.16, and `changed_table_of_a_current_engine_gives_the_right_answer_or_an_error`.
+
+## Unknown settings (0.6.0)
+
+A model that read the journal noted that the forbidden settings were a list of names. On the engine 26.12, that list missed `order` and `sort`, which reorder a result, and `filter`, which removes rows.
+
+**Fix.** The list now names the permitted settings: limits that throw, timeouts, logging and a few others. Any other changed setting fails the audit, and the error names it. That query returns exactly one row, so a setting cannot hide itself.
+A result that checks itself was rejected without being built: a trailing marker shows truncation, but no other order, filter or partial sum.
+
+**Cost.** A harmless setting outside the list stops the index until it leaves the user's profile. No hosted service was tried, and one whose profile cannot be reset would need additions to the list.
+
+**Test.** The case `SET order` of `changed_table_of_a_current_engine_gives_the_right_answer_or_an_error`.
+Without the fix, that case gets status 200 instead of 503. Its two entries were still right, so a wrong result is shown only by direct queries of the engine.

@@ -51,7 +51,7 @@ For a failed writeback, SQLite now syncs each commit and checkpoint, and an I/O 
 
 **Cost,** not measured: each start reads all columns of the whole store, ClickHouse scans use `FINAL`, and an older store is compared once with the whole feed.
 
-**Unnoticed until the next audit:** a copy over a running SQLite file that starts and ends within one checkpoint. [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md) has the checks of ClickHouse since 0.5.0.
+[listed-12](bug-listed-12-copy-during-sqlite-checkpoint.md) has the check during a SQLite checkpoint. [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md) has the checks of ClickHouse since 0.5.0.
 
 ## Behavior in 0.5.0
 
