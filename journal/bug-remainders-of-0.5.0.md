@@ -16,8 +16,6 @@ A linked ID is the remainder of a bug whose main cause is fixed.
 
 | ID | Trigger | Effect |
 | --- | --- | --- |
-| [clients-12](bug-clients-12-revoked-token-pays-minutes-later.md) | A token is revoked after its operation was sent to a node. | The operation can still commit. |
-| listed-17 | Somebody can read the archive, or has a certificate from before 0.5.0. | Every payment and balance is unencrypted. Such a certificate never expires. |
 | [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md) | A caller makes any number of refused settlements of one payment. | All are stored. Only those that 0.5.0 has indexed are still read for each new key of that family. |
 
 ## Halts and hangs
