@@ -21,6 +21,8 @@ use crate::{ClientError, ClusterConfig};
 
 /// Between the searches for reads whose caller has gone. The core's checks of its tasks cause the polls.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
+/// New reads of so many keys also cause a search, which bounds the memory of abandoned ones at any rate of calls.
+const CANCELLATION_KEY_COUNT: usize = 1 << 16;
 
 pub struct Driver {
     endpoint: Endpoint,
@@ -54,12 +56,15 @@ struct State {
     waiters: BTreeMap<CallId, (Waiter, Option<OwnedSemaphorePermit>)>,
     links: BTreeMap<NodeId, Link>,
     cancellation_time: MonotonicTime,
+    /// Of the reads that have started since the last search for abandoned ones.
+    new_key_count: usize,
     is_closed: bool,
 }
 
 impl State {
     fn cancel_abandoned_reads(&mut self, now: MonotonicTime) {
-        if now >= self.cancellation_time {
+        if now >= self.cancellation_time || self.new_key_count >= CANCELLATION_KEY_COUNT {
+            self.new_key_count = 0;
             self.cancellation_time = now + CANCELLATION_INTERVAL;
             let is_abandoned =
                 |waiter: &Waiter| matches!(waiter, Waiter::Reply(it) if it.is_closed());
@@ -99,7 +104,8 @@ impl Driver {
     pub fn spawn(endpoint: Endpoint, core: ClientCore) -> Arc<Self> {
         let snapshot = RwLock::new(CoreSnapshot::new(&core));
         let (waiters, links, cancellation_time) = Default::default();
-        let state = State { core, waiters, links, cancellation_time, is_closed: false };
+        let state =
+            State { core, waiters, links, cancellation_time, new_key_count: 0, is_closed: false };
         let driver = Arc::new(Self {
             endpoint,
             start_time: Instant::now(),
@@ -121,8 +127,11 @@ impl Driver {
     ) {
         self.update_state(|state, now| {
             let call = start(&mut state.core, now);
+            if let (Waiter::Reply(_), Some(permit)) = (&waiter, &permit) {
+                state.new_key_count += permit.num_permits();
+            }
             state.waiters.insert(call, (waiter, permit));
-            if state.is_closed {
+            if state.is_closed || state.new_key_count >= CANCELLATION_KEY_COUNT {
                 self.poll_core(state);
             }
         });

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use mergeledger_client::core::Reply;
 use mergeledger_client::{
     Client, ClientError, ClientOptions, Consistency, FeedPosition, Rejection,
@@ -84,6 +85,24 @@ async fn abandoned_lookup_frees_its_capacity_before_its_deadline() {
     }
     let lookup = client.find_payments(&[PaymentId(1)], Consistency::Session);
     assert_eq!(timeout(Duration::from_secs(30), lookup).await, Ok(Ok(vec![None])));
+}
+
+/// relays-5. The test never yields, so the client's polling task cannot run.
+#[tokio::test]
+async fn new_lookups_free_the_capacity_of_abandoned_ones() {
+    let server = FakeServer::start().await;
+    let options = ClientOptions { max_pending_count: 100_000, ..Default::default() };
+    let client = Client::connect(&server.create_profile(Role::Admin), options).await.unwrap();
+    let ids = Vec::from_iter((0..10_000).map(AccountId));
+    let start_lookup = || Box::pin(client.read_accounts_independently(&ids, Consistency::Session));
+    for _ in 0..50 {
+        assert_eq!(start_lookup().now_or_never(), None);
+    }
+    let mut lookup = start_lookup();
+    assert_eq!((&mut lookup).now_or_never(), None);
+    // This ends only the reads that wait for capacity.
+    client.close_caller();
+    assert_eq!(lookup.now_or_never(), None);
 }
 
 #[test]
