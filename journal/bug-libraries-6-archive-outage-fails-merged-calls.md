@@ -1,13 +1,21 @@
 # libraries-6: During an archive outage, one call fails all calls that a library has merged with it
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested 0.5.0.
 
-**How it shows.** With `local_history_mib`, one caller refunds or looks up an archived payment. In all libraries, the payments in its batch are `unknown`, although they commit, and the lookups in its batch fail.
+**How it showed.** With `local_history_mib`, one caller refunded or looked up an archived payment. In all libraries, the payments in its batch were `unknown`, although they committed, and the lookups in its batch failed.
 
-**Cause**, as read. The gateway answers a batch only when every row has a result, and a lookup fails as a whole. The libraries resend the same merged request.
+**Cause.** The gateway answered a batch only when every row had a result, and a lookup failed as a whole. It did not know when its caller would leave. The libraries resent the same merged request, and Go and Python returned no call before the last of its batch.
 
-**Proposed fix**, not tried. Let a request carry a deadline, at which the gateway returns the results so far. That needs a new field: a lookup's reply cannot say that one ID is unreadable, and `missing` would be a wrong answer. The gateway's own merged lookups are already split by caller. The libraries could also bisect after 410, which a lookup of a lost ID now gets at once.
+**Fix.** The libraries send 80% of their attempt's time as `Prefer: wait`. They return each answered call at once, and retry the rest.
 
-**Test.** The expected failure `test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it`. It covers the lookups of `AsyncClient`.
+- A batch then gets the results so far, with `unknown` for the others. Its handler continues as an abandoned one, so the pending operations keep their permits.
+- A lookup that has failed, or has used a quarter of the time, becomes one call per ID, because a node answers a query only as a whole. Their memory is reserved first. The reply lists the rest as `unanswered`. So a lost ID also fails alone, with 410, in its retry.
+- Without any result, the gateway waits as before. Otherwise a gateway that is cut off from the cluster would answer 200 forever, and no library would fail over.
+
+Not tried: bisection in the libraries after a timeout. For 5,000 calls it needs 13 attempts of 5 s, and a call has 30 s.
+
+**Cost.** The other payments of such a batch take 4 s, and so do the other lookups. A gateway that reaches only some shards is left one attempt later. Any merged lookup that takes over 1 s starts again by ID. Go allocates a channel per call. The CPU time of these changes was not measured. Libraries of 0.5.0 send no header, and keep the bug.
+
+**Tests.** `test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it` was the expected failure, and now covers a refund too. `test_lookup_that_includes_a_lost_payment_is_answered`, and `test_only_the_unanswered_part_of_a_request_is_retried` for every library. In one rerun of the reproduction, all four libraries got 200 of 200 payments and lookups.

@@ -70,6 +70,48 @@ def test_invalid_lookup_fails_alone(cluster, start_driver, accounts):
     assert get_outcomes(payments) == ["committed"] * 20
 
 
+@pytest.mark.parametrize("is_retry_rejected", [False, True])
+@pytest.mark.parametrize("method", ["submit", "get_payment"])
+def test_only_the_unanswered_part_of_a_request_is_retried(
+    cluster, start_driver, start_proxy, accounts, method, is_retry_rejected
+):
+    """libraries-6. An unanswered ID is neither missing, nor known to be unsubmitted."""
+    transfers, sent_ids, preferences = [create_transfer(accounts) for _ in range(40)], [], []
+    ids = [transfer["id"] for transfer in transfers]
+    slow_ids = {ids[7], ids[8], ids[30]}
+    if method == "get_payment":
+        cluster.commit_operations(*transfers)
+
+    def withhold_first_answer_of_slow_ids(handler):
+        preferences.append(handler.headers["Prefer"])
+        request_ids = [id for id in ids if id.encode() in handler.body]
+        withheld_ids = slow_ids.intersection(request_ids).difference(sent_ids)
+        is_retry = not set(sent_ids).isdisjoint(request_ids)
+        sent_ids.extend(request_ids)
+        if is_retry and is_retry_rejected:
+            return handler.send_reply(401, b'{"code": "invalid_token"}')
+        reply = json.loads(handler.forward_request()[1])
+        for row in reply.get("results", ()):
+            if row["id"] in withheld_ids:
+                del row["block"]
+                row["status"] = "unknown"
+        if method == "get_payment":
+            reply["payments"] = [row for row in reply["payments"] if row["id"] not in withheld_ids]
+            reply["unanswered"] = list(withheld_ids)
+        handler.send_reply(200, json.dumps(reply).encode())
+
+    proxy = start_proxy(itertools.repeat(withhold_first_answer_of_slow_ids))
+    results = start_driver([proxy.url], attempt_timeout=30).run_commands(
+        [{"method": method, "operation": row, "id": row["id"]} for row in transfers]
+    )
+    failure = "unknown" if method == "submit" else "invalid_token"
+    failed_ids = slow_ids if is_retry_rejected else ()
+    assert get_outcomes(results) == [failure if id in failed_ids else "committed" for id in ids]
+    assert [result.get("id", id) for result, id in zip(results, ids, strict=True)] == ids
+    assert sorted(sent_ids) == sorted([*ids, *slow_ids])
+    assert all(0 < float(text.removeprefix("wait=")) <= 24 for text in preferences)
+
+
 def test_batch_above_the_limit_of_a_proxy_is_split(cluster, start_driver, start_proxy, accounts):
     def limit_body_size(handler):
         if len(handler.body) > 2000:

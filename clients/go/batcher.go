@@ -24,15 +24,19 @@ type call[Item, Value any] struct {
 	done chan struct{}
 }
 
+func (c *call[Item, Value]) setOutcome(value Value, err error) {
+	c.value, c.err = value, err
+	close(c.done)
+}
+
 type batch[Item, Value any] struct {
 	calls []*call[Item, Value]
-	done  chan struct{}
 }
 
 // A batcher merges concurrent calls. No call joins a batch that has started, so a read is never
 // older than its call.
 type batcher[Item, Value any] struct {
-	// handleBatch sets the value or the error of each call.
+	// handleBatch calls setOutcome once for each call.
 	handleBatch func([]*call[Item, Value])
 
 	mutex       sync.Mutex
@@ -41,15 +45,14 @@ type batcher[Item, Value any] struct {
 }
 
 func (b *batcher[Item, Value]) addItem(item Item) *call[Item, Value] {
-	added := &call[Item, Value]{item: item}
+	added := &call[Item, Value]{item: item, done: make(chan struct{})}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.openBatch == nil || len(b.openBatch.calls) == maxMergedCallCount {
-		b.openBatch = &batch[Item, Value]{done: make(chan struct{})}
+		b.openBatch = &batch[Item, Value]{}
 		go b.sendBatch(b.openBatch, time.Duration(b.activeCount)*delayPerActiveBatch)
 		b.activeCount++
 	}
-	added.done = b.openBatch.done
 	b.openBatch.calls = append(b.openBatch.calls, added)
 	return added
 }
@@ -65,7 +68,6 @@ func (b *batcher[Item, Value]) sendBatch(current *batch[Item, Value], delay time
 	b.mutex.Lock()
 	b.activeCount--
 	b.mutex.Unlock()
-	close(current.done)
 }
 
 // awaitValue returns ctx.Err() once ctx ends. The batch continues for its other calls.

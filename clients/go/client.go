@@ -13,7 +13,8 @@ import (
 	"time"
 )
 
-const unknownRetryDelay = 100 * time.Millisecond
+// remainderRetryDelay precedes the retry of the part of a request that got no result.
+const remainderRetryDelay = 100 * time.Millisecond
 
 // Config describes a cluster.
 type Config struct {
@@ -54,8 +55,8 @@ func NewClient(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, transport: transport}
 	c.writes.handleBatch = c.submitMerged
-	c.accountReads.handleBatch = func(calls []*call[uint64, *Account]) { readMerged(calls, c.GetAccounts) }
-	c.lookups.handleBatch = func(calls []*call[string, *Payment]) { readMerged(calls, c.GetPayments) }
+	c.accountReads.handleBatch = c.readMergedAccounts
+	c.lookups.handleBatch = c.readMergedPayments
 	return c, nil
 }
 
@@ -129,7 +130,7 @@ func (c *Client) submitMerged(calls []*call[row, Result]) {
 // submitPending sets the outcome of each call. mayApply is whether an earlier attempt may apply.
 func (c *Client) submitPending(ctx context.Context, pending []*call[row, Result], mayApply bool) {
 	var results []Result
-	r := request{path: "/v1/operations", body: encodeBatch(pending), mayApply: mayApply}
+	r := request{path: "/v1/operations", body: encodeBatch(pending), mayApply: mayApply, allowsPartialReply: true}
 	r.decodeReply = func(body []byte) (err error) {
 		results, err = decodeResults(body, pending)
 		return err
@@ -140,9 +141,9 @@ func (c *Client) submitPending(ctx context.Context, pending []*call[row, Result]
 		}
 		for _, call := range pending {
 			if r.mayApply || errors.Is(err, ErrUnavailable) {
-				call.value = call.item.createResult(Unknown, err)
+				call.setOutcome(call.item.createResult(Unknown, err), nil)
 			} else {
-				call.value, call.err = call.item.createResult(noStatus, err), err
+				call.setOutcome(call.item.createResult(noStatus, err), err)
 			}
 		}
 		return
@@ -152,14 +153,16 @@ func (c *Client) submitPending(ctx context.Context, pending []*call[row, Result]
 		c.observeBlock(result.Block)
 		if result.Status == Unknown {
 			undecided = append(undecided, pending[index])
-		} else if result.Status == Invalid && result.Reason != "" && r.mayApply {
+			continue
+		}
+		if result.Status == Invalid && result.Reason != "" && r.mayApply {
 			// A Reason, such as a missing parent, depends on the time of the attempt.
 			result.Status, result.Message = Unknown, "an earlier attempt may still apply; last failure: "+result.Reason
 		}
-		pending[index].value = result
+		pending[index].setOutcome(result, nil)
 	}
 	if len(undecided) > 0 {
-		sleepInContext(ctx, unknownRetryDelay)
+		sleepInContext(ctx, remainderRetryDelay)
 		c.submitPending(ctx, undecided, true)
 	}
 }

@@ -47,6 +47,25 @@ func TestContextThatEndsDuringSubmitGivesUnknown(t *testing.T) {
 	}
 }
 
+func TestAnsweredCallDoesNotWaitForTheRetryOfAnother(t *testing.T) {
+	slow := &call[string, int]{item: "slow", done: make(chan struct{})}
+	fast := &call[string, int]{item: "fast", done: make(chan struct{})}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	readMerged(t.Context(), []*call[string, int]{slow, fast}, func(_ context.Context, ids []string) ([]int, []string, error) {
+		if len(ids) == 2 {
+			return []int{0, 1}, []string{"slow"}, nil
+		}
+		if !fast.awaitCompletion(ended) || slow.awaitCompletion(ended) {
+			t.Error("expected only the answered call to be complete during the retry")
+		}
+		return []int{2}, nil, nil
+	})
+	if fast.value != 1 || slow.value != 2 {
+		t.Fatalf("got %d and %d, expected 1 and 2", fast.value, slow.value)
+	}
+}
+
 func TestEndedContextSendsNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -40,7 +40,7 @@ func (c *Client) GetAccounts(ctx context.Context, ids []uint64) ([]*Account, err
 		Accounts []Account
 		Block    Block
 	}
-	if err := c.sendLookup(ctx, "/v1/accounts/lookup", lookup, &reply); err != nil {
+	if err := c.sendLookup(ctx, request{path: "/v1/accounts/lookup"}, lookup, &reply); err != nil {
 		return nil, err
 	}
 	c.observeBlock(reply.Block)
@@ -49,6 +49,12 @@ func (c *Client) GetAccounts(ctx context.Context, ids []uint64) ([]*Account, err
 
 // GetPayments is [Client.GetPayment] for up to 10,000 IDs.
 func (c *Client) GetPayments(ctx context.Context, ids []string) ([]*Payment, error) {
+	payments, _, err := c.lookUpPayments(ctx, ids, false)
+	return payments, err
+}
+
+// lookUpPayments also returns the unanswered IDs, for which nil does not mean that they are missing.
+func (c *Client) lookUpPayments(ctx context.Context, ids []string, allowsPartialReply bool) ([]*Payment, []string, error) {
 	// JSON would turn invalid UTF-8 into another ID. Such an ID stays empty, which the gateway rejects.
 	lookup := lookupRequest{IDs: make([]string, len(ids))}
 	for index, id := range ids {
@@ -56,14 +62,18 @@ func (c *Client) GetPayments(ctx context.Context, ids []string) ([]*Payment, err
 			lookup.IDs[index] = id
 		}
 	}
-	var reply struct{ Payments []Payment }
-	if err := c.sendLookup(ctx, "/v1/payments/lookup", lookup, &reply); err != nil {
-		return nil, err
+	var reply struct {
+		Payments   []Payment
+		Unanswered []string
+	}
+	r := request{path: "/v1/payments/lookup", allowsPartialReply: allowsPartialReply}
+	if err := c.sendLookup(ctx, r, lookup, &reply); err != nil {
+		return nil, nil, err
 	}
 	for index := range reply.Payments {
 		c.observeBlock(reply.Payments[index].Block)
 	}
-	return orderByID(ids, reply.Payments, func(payment *Payment) string { return payment.ID }), nil
+	return orderByID(ids, reply.Payments, func(payment *Payment) string { return payment.ID }), reply.Unanswered, nil
 }
 
 // ListSettlements reads the remainders and settlements of a payment.
@@ -158,15 +168,14 @@ func (c *Client) ListAssets(ctx context.Context) ([]Asset, error) {
 	return reply.Assets, err
 }
 
-func (c *Client) sendLookup(ctx context.Context, path string, lookup lookupRequest, reply any) error {
+func (c *Client) sendLookup(ctx context.Context, r request, lookup lookupRequest, reply any) (err error) {
 	if len(lookup.IDs) == 0 {
 		return nil
 	}
-	body, err := json.Marshal(lookup)
-	if err != nil {
+	if r.body, err = json.Marshal(lookup); err != nil {
 		return err
 	}
-	return c.sendRead(ctx, request{path: path, body: body}, reply)
+	return c.sendRead(ctx, r, reply)
 }
 
 func (c *Client) readPath(ctx context.Context, path string, parameters url.Values, wait time.Duration, reply any) error {
@@ -184,19 +193,49 @@ func (c *Client) sendRead(ctx context.Context, r request, reply any) error {
 	return err
 }
 
-func readMerged[ID, Value any](calls []*call[ID, Value], readValues func(context.Context, []ID) ([]Value, error)) {
+func (c *Client) readMergedAccounts(calls []*call[uint64, *Account]) {
+	readMerged(context.Background(), calls, func(ctx context.Context, ids []uint64) ([]*Account, []uint64, error) {
+		accounts, err := c.GetAccounts(ctx, ids)
+		return accounts, nil, err
+	})
+}
+
+func (c *Client) readMergedPayments(calls []*call[string, *Payment]) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.config.Timeout)
+	defer cancel()
+	readMerged(ctx, calls, func(ctx context.Context, ids []string) ([]*Payment, []string, error) {
+		return c.lookUpPayments(ctx, ids, true)
+	})
+}
+
+// readMerged sets the outcome of each call. It reads the IDs again that readValues reports as unanswered.
+func readMerged[ID comparable, Value any](ctx context.Context, calls []*call[ID, Value], readValues func(context.Context, []ID) (values []Value, unanswered []ID, err error)) {
 	ids := make([]ID, len(calls))
 	for index, call := range calls {
 		ids[index] = call.item
 	}
-	values, err := readValues(context.Background(), ids)
-	if bisectAfterError(err, calls, func(half []*call[ID, Value]) { readMerged(half, readValues) }) {
+	values, unanswered, err := readValues(ctx, ids)
+	if bisectAfterError(err, calls, func(half []*call[ID, Value]) { readMerged(ctx, half, readValues) }) {
 		return
 	}
-	for index := range calls {
-		if calls[index].err = err; err == nil {
-			calls[index].value = values[index]
+	if err != nil {
+		values = make([]Value, len(calls))
+	}
+	isUnanswered := make(map[ID]bool, len(unanswered))
+	for _, id := range unanswered {
+		isUnanswered[id] = true
+	}
+	var pending []*call[ID, Value]
+	for index, call := range calls {
+		if isUnanswered[call.item] {
+			pending = append(pending, call)
+		} else {
+			call.setOutcome(values[index], err)
 		}
+	}
+	if len(pending) > 0 {
+		sleepInContext(ctx, remainderRetryDelay)
+		readMerged(ctx, pending, readValues)
 	}
 }
 

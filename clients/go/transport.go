@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -22,6 +23,8 @@ import (
 const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Second
+	// A partial reply is due after this part of an attempt's time. The rest is for its transfer.
+	partialReplyTimeRatio = 0.8
 	// A longer body uses HTTP/1.1, and so a connection of its own. All streams of HTTP/2 share one
 	// TCP window, which limits their uploads on a long link, and delays the small requests among them.
 	maxMultiplexedBodyBytes = 256 << 10
@@ -44,6 +47,8 @@ type request struct {
 	body []byte
 	// wait extends the timeout of each attempt, for long polling.
 	wait time.Duration
+	// allowsPartialReply asks for the results so far, shortly before the attempt's timeout.
+	allowsPartialReply bool
 	// decodeReply gets the body of a reply with status 200. Its error causes a retry.
 	decodeReply func([]byte) error
 	// mayApply is set once an attempt has an unknown outcome.
@@ -156,6 +161,10 @@ func (t *transport) sendAttempt(ctx context.Context, baseURL string, r *request)
 		return nil, nil, err
 	}
 	attempt.Header = http.Header{"Authorization": {t.authorization}, "Content-Type": {"application/json"}}
+	if deadline, _ := ctx.Deadline(); r.allowsPartialReply {
+		seconds := math.Round(1000*partialReplyTimeRatio*time.Until(deadline).Seconds()) / 1000
+		attempt.Header.Set("Prefer", "wait="+strconv.FormatFloat(seconds, 'f', -1, 64))
+	}
 	// With GetBody, RoundTrip resends a request after REFUSED_STREAM or GOAWAY without reporting it.
 	// HAProxy sends REFUSED_STREAM also for a request that it has forwarded.
 	attempt.GetBody = nil

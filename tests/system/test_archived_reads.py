@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from mergeledger import Leg, Refund, Transfer
 from mergeledger.aio import AsyncClient
 
 from harness.checks import check_promise, require_condition, wait_until
@@ -86,6 +87,16 @@ def test_lookup_that_includes_a_lost_payment_is_answered():
         status, reply = cluster.send_request(path, body, node="gateway", timeout=timeout)
         check_promise(status in (200, 410), f"{path}: expected 200 or 410, got {status} {reply}")
 
+    async def look_up_merged_ids(payment_ids):
+        async with AsyncClient([cluster.get_url("gateway")], cluster.token) as client:
+            calls = map(client.get_payment, payment_ids)
+            return await asyncio.gather(*calls, return_exceptions=True)
+
+    (payment,) = cluster.commit_operations([build_transfer(7, 8)])
+    results = asyncio.run(look_up_merged_ids([payment["id"], "lost"]))
+    statuses = [getattr(getattr(result, "result", result), "status", None) for result in results]
+    check_promise(statuses == ["committed", 410], f"merged lookups returned {results}")
+
 
 def test_abandoned_lookup_of_a_lost_payment_ends():
     cluster = start_ledger_with_declared_loss()
@@ -99,7 +110,6 @@ def test_abandoned_lookup_of_a_lost_payment_ends():
     check_promise(byte_count < 100_000, f"{byte_count} bytes were sent after the lookup's timeout")
 
 
-@pytest.mark.known_bug("libraries-6")
 def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it():
     orders = ArchivedOrders()
     cluster = orders.cluster
@@ -119,3 +129,14 @@ def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it()
     failure_count = asyncio.run(count_failed_lookups([*new_ids, "earlier-0"]))
     require_condition(failure_count > 0, "the lookup of `earlier-0` did not need the archive")
     check_promise(failure_count == 1, f"one archived ID failed {failure_count} of 51 lookups")
+
+    async def submit_beside_archived_refund():
+        async with AsyncClient([cluster.get_url("gateway")], cluster.token, timeout=8) as client:
+            refund = asyncio.create_task(client.submit(Refund("earlier-0", 1, key="return")))
+            transfers = [Transfer([Leg(7, 8, 1, 1)]) for _ in range(50)]
+            results = await asyncio.gather(*map(client.submit, transfers))
+            check_promise(not refund.done(), "the payments waited for the refund")
+            return {result.status for result in results}, (await refund).status
+
+    statuses = asyncio.run(submit_beside_archived_refund())
+    check_promise(statuses == ({"committed"}, "unknown"), f"payments and refund: {statuses}")

@@ -1,13 +1,15 @@
 """What happens to a shared batch when one of its callers stops. See also clients/conformance."""
 
 import asyncio
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from mergeledger import Leg, Transfer, UnavailableError
+from mergeledger import Client, Leg, Transfer, UnavailableError
+from mergeledger._backend import Response, resolve_outcome
 from mergeledger._blocking import _Batcher, run_coroutine
 from mergeledger.aio import AsyncClient
 
@@ -49,3 +51,19 @@ def test_interrupted_sender_releases_the_other_threads(monkeypatch):
     assert isinstance(sender.exception(), KeyboardInterrupt)
     batcher._active_count -= 1
     assert run_coroutine(batcher.add_item("later")) == "later"
+
+
+def test_sending_thread_does_not_wait_for_the_retry_of_another_call(monkeypatch):
+    client, has_returned = Client("http://localhost", "token"), threading.Event()
+
+    async def send_attempt(url, body, headers, timeout):
+        is_retry = json.loads(body)["ids"] == ["slow"]
+        assert not is_retry or has_returned.wait(60)
+        reply = {"payments": [], "unanswered": [] if is_retry else ["slow"]}
+        return Response(200, {}, json.dumps(reply).encode())
+
+    monkeypatch.setattr(client._backend, "send_attempt", send_attempt)
+    fast, slow = run_coroutine(client._core._look_up_merged(["fast", "slow"]))
+    has_returned.set()
+    assert (fast, run_coroutine(resolve_outcome(slow))) == (None, None)
+    assert slow is not None

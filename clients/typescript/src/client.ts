@@ -1,8 +1,10 @@
+import { setTimeout } from "node:timers/promises";
+
 import { Batcher, bisectAfterError, type Call } from "./batcher.js";
 import { deriveUuid } from "./ids.js";
 import { encodeJson } from "./json.js";
 import { type Row, submitCalls } from "./submission.js";
-import { Transport } from "./transport.js";
+import { REMAINDER_RETRY_DELAY_MS, type Request, Transport } from "./transport.js";
 import type {
   Account,
   Asset,
@@ -33,6 +35,14 @@ export interface ClientOptions {
   monotonicReads?: boolean;
 }
 
+type LookupOptions = Pick<Request<never>, "deadline" | "allowsPartialReply">;
+
+/** Has one value per ID. That of an ID in `unanswered` has no meaning. */
+interface PartialRead<Id, Value> {
+  values: Value[];
+  unanswered?: Id[];
+}
+
 /** A connection to one cluster. Share it in the whole process. */
 export class Client {
   readonly #transport: Transport;
@@ -42,11 +52,12 @@ export class Client {
     submitCalls(this.#transport, calls, performance.now() + this.#timeoutMs, false),
   );
   readonly #accountReads = new Batcher<bigint, Account | null>((calls) =>
-    readMerged(calls, (ids) => this.getAccounts(ids)),
+    readMerged(calls, async (ids) => ({ values: await this.getAccounts(ids) })),
   );
-  readonly #lookups = new Batcher<string, Payment | null>((calls) =>
-    readMerged(calls, (ids) => this.getPayments(ids)),
-  );
+  readonly #lookups = new Batcher<string, Payment | null>((calls) => {
+    const options = { deadline: performance.now() + this.#timeoutMs, allowsPartialReply: true };
+    return readMerged(calls, (ids) => this.#lookUpPayments(ids, options));
+  });
 
   /** Checks `options`. It opens no connection. */
   constructor(options: ClientOptions) {
@@ -114,9 +125,7 @@ export class Client {
   /** Like `getPayment`, for up to 10,000 IDs. */
   async getPayments(ids: readonly string[]): Promise<(Payment | null)[]> {
     if (ids.length === 0) return [];
-    const { payments } = await this.#lookUpIds<{ payments: Payment[] }>("payments", { ids });
-    for (const payment of payments) this.#transport.observeBlock(payment.block);
-    return orderById(ids, payments);
+    return (await this.#lookUpPayments(ids)).values;
   }
 
   /** Reads the remainders and settlements of a payment. */
@@ -164,12 +173,27 @@ export class Client {
     return (await this.#readPath<{ assets: Asset[] }>("/v1/assets", {})).assets;
   }
 
-  #lookUpIds<Reply extends object>(resource: string, lookup: object): Promise<Reply> {
+  async #lookUpPayments(
+    ids: readonly string[],
+    options?: LookupOptions,
+  ): Promise<PartialRead<string, Payment | null>> {
+    type Reply = { payments: Payment[]; unanswered?: string[] };
+    const { payments, unanswered } = await this.#lookUpIds<Reply>("payments", { ids }, options);
+    for (const payment of payments) this.#transport.observeBlock(payment.block);
+    return { values: orderById(ids, payments), unanswered };
+  }
+
+  #lookUpIds<Reply extends object>(
+    resource: string,
+    lookup: object,
+    options?: LookupOptions,
+  ): Promise<Reply> {
     const [path, body] = [`/v1/${resource}/lookup`, encodeJson(lookup)];
     return this.#transport.sendRequest({
       path,
       body,
       deadline: performance.now() + this.#timeoutMs,
+      ...options,
     });
   }
 
@@ -193,14 +217,23 @@ function parseAccountId(id: bigint | number): bigint {
 
 async function readMerged<Id, Value>(
   calls: Call<Id, Value>[],
-  readValues: (ids: Id[]) => Promise<Value[]>,
+  readValues: (ids: Id[]) => Promise<PartialRead<Id, Value>>,
 ): Promise<void> {
+  const pending: typeof calls = [];
   try {
-    const values = await readValues(calls.map((call) => call.item));
-    calls.forEach((call, index) => call.resolve(values[index]));
+    const { values, unanswered } = await readValues(calls.map((call) => call.item));
+    const unansweredIds = new Set(unanswered);
+    calls.forEach((call, index) => {
+      if (unansweredIds.has(call.item)) pending.push(call);
+      else call.resolve(values[index]);
+    });
   } catch (error) {
     if (await bisectAfterError(error, calls, (half) => readMerged(half, readValues))) return;
     for (const call of calls) call.reject(error);
+  }
+  if (pending.length > 0) {
+    await setTimeout(REMAINDER_RETRY_DELAY_MS);
+    await readMerged(pending, readValues);
   }
 }
 

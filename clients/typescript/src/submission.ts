@@ -2,10 +2,8 @@ import { setTimeout } from "node:timers/promises";
 
 import { bisectAfterError, type Call } from "./batcher.js";
 import { UnavailableError } from "./errors.js";
-import type { Request, Transport } from "./transport.js";
+import { REMAINDER_RETRY_DELAY_MS, type Request, type Transport } from "./transport.js";
 import type { Result } from "./types.js";
-
-const UNKNOWN_RETRY_DELAY_MS = 100;
 
 /** An encoded operation. It has either an `id` or a `key`. */
 export interface Row {
@@ -26,6 +24,7 @@ export async function submitCalls(
     body: `{"operations":[${calls.map((call) => call.item.text).join(",")}]}`,
     checkReply: (reply) => checkResults(reply.results, calls),
     deadline,
+    allowsPartialReply: true,
     mayApply,
   };
   let results: Result[];
@@ -60,7 +59,7 @@ export async function submitCalls(
     }
   });
   if (undecided.length > 0) {
-    await setTimeout(UNKNOWN_RETRY_DELAY_MS);
+    await setTimeout(REMAINDER_RETRY_DELAY_MS);
     await submitCalls(transport, undecided, deadline, true);
   }
 }

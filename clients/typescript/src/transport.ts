@@ -7,6 +7,10 @@ import { ConnectError, ConnectionPool } from "./pool.js";
 
 const FIRST_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
+/** A partial reply is due after this part of an attempt's time. The rest is for its transfer. */
+const PARTIAL_REPLY_TIME_RATIO = 0.8;
+/** Precedes the retry of the part of a request that got no result. */
+export const REMAINDER_RETRY_DELAY_MS = 100;
 
 export interface Request<Reply> {
   path: string;
@@ -16,6 +20,8 @@ export interface Request<Reply> {
   deadline: number;
   /** Extends the timeout of each attempt, for long polling. */
   waitMs?: number;
+  /** Asks for the results so far, shortly before the attempt's timeout. */
+  allowsPartialReply?: boolean;
   /** Gets a reply with status 200. If it throws, the request is retried. */
   checkReply?: (reply: Reply) => void;
   /** Is set once an attempt has an unknown outcome. */
@@ -96,11 +102,17 @@ export class Transport {
     throw new UnavailableError(`no answer before the timeout; last failure: ${failure}`);
   }
 
-  #sendAttempt(index: number, { path, body, deadline, waitMs = 0 }: Request<never>) {
+  #sendAttempt(index: number, request: Request<never>) {
+    const { path, body, deadline, waitMs = 0 } = request;
+    const headers = { ...this.#headers };
+    if (request.allowsPartialReply) {
+      const remainingMs = Math.min(this.attemptTimeoutMs, deadline - performance.now());
+      headers.prefer = `wait=${Math.round(PARTIAL_REPLY_TIME_RATIO * remainingMs) / 1000}`;
+    }
     const options = {
       method: body === undefined ? "GET" : "POST",
       path: this.#urls[index].pathname.replace(/\/+$/, "") + path,
-      headers: this.#headers,
+      headers,
       body,
     };
     return this.#pools[index].sendRequest(options, this.attemptTimeoutMs + waitMs, deadline);

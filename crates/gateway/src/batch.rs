@@ -1,5 +1,6 @@
 //! `POST /v1/operations`: many operations in one request.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::response::Response;
@@ -8,6 +9,7 @@ use mergeledger_schema::request::{BatchScanner, Envelope, ValidOperation};
 use mergeledger_schema::response::{JsonValue, ResultResponse};
 use mergeledger_schema::{FieldError, OperationId};
 use mergeledger_types::{Body, Operation, OperationTable, PaymentId, Scope};
+use tokio::time::timeout_at;
 use utoipa::ToSchema;
 
 use crate::authentication::create_denial_problem;
@@ -18,9 +20,9 @@ use crate::limits::{BODY_TIMEOUT, MAX_BATCH_OPERATION_COUNT, MAX_SINGLE_BODY_BYT
 use crate::openapi::WriteProblems;
 use crate::page_budget::create_json_response;
 use crate::problem::Problem;
-use crate::request::ApiRequest;
-use crate::slices::{BatchResults, submit_batch};
-use crate::tasks::join_task;
+use crate::request::{ApiRequest, WaitHeader};
+use crate::slices::{BatchProgress, BatchResults, submit_batch};
+use crate::tasks::{join_task, send_early_response};
 
 /// A longer body is converted on a blocking thread, so that it delays no other request. This much
 /// takes about a millisecond.
@@ -53,6 +55,7 @@ struct BatchResponse {
     post,
     path = "/v1/operations",
     tag = "operations",
+    params(WaitHeader),
     request_body = BatchRequest,
     responses((status = OK, description = "One result per operation", body = BatchResponse), WriteProblems)
 )]
@@ -65,8 +68,34 @@ pub(crate) async fn submit_operations(mut request: ApiRequest) -> Result<Respons
         let batch = parse_request(&text, caller.get_scope(), &mut memory);
         batch.map(|batch| (batch, memory_permit))
     };
-    let ((operations, mut entries), mut permit) = run_conversion(is_large, convert_text).await?;
-    let BatchResults { results, legacy_ids } = submit_batch(&request.caller, operations).await?;
+    let ((operations, entries), mut permit) = run_conversion(is_large, convert_text).await?;
+    let progress = BatchProgress::new(operations.len());
+    let mut submission = pin!(submit_batch(&request.caller, operations, &progress));
+    let result = match request.deadline {
+        Some(deadline) => timeout_at(deadline, &mut submission).await.ok(),
+        None => None,
+    };
+    match result {
+        Some(result) => result?,
+        // An answer without results would keep the caller from trying another gateway.
+        None if request.deadline.is_some() && progress.has_known_result(0) => {
+            let results = progress.lock_results().clone();
+            let json = encode_results(entries, results, is_large).await;
+            let json_permit = permit.split_off(json.len());
+            send_early_response(create_json_response(json, json_permit, BODY_TIMEOUT)).await;
+            // The client still has the pending operations, so `permit` stays until their results.
+            return submission.await.map(|()| Response::default());
+        }
+        None => submission.await?,
+    }
+    let results = std::mem::take(&mut *progress.lock_results());
+    let json = encode_results(entries, results, is_large).await;
+    permit.shrink_to(json.len());
+    Ok(create_json_response(json, permit, BODY_TIMEOUT))
+}
+
+async fn encode_results(mut entries: Vec<Entry>, batch: BatchResults, is_large: bool) -> Vec<u8> {
+    let BatchResults { results, legacy_ids } = batch;
     let submitted_entries = entries.iter_mut().filter(|it| !matches!(it, Entry::Invalid { .. }));
     for (index, entry) in submitted_entries.enumerate() {
         if let Entry::Settlement { id, .. } = entry {
@@ -74,9 +103,7 @@ pub(crate) async fn submit_operations(mut request: ApiRequest) -> Result<Respons
         }
     }
     let is_large = is_large || entries.len() > MAX_INLINE_BODY_BYTES / 100;
-    let json = run_conversion(is_large, move || format_results(entries, &results)).await;
-    permit.shrink_to(json.len());
-    Ok(create_json_response(json, permit, BODY_TIMEOUT))
+    run_conversion(is_large, move || format_results(entries, &results)).await
 }
 
 async fn run_conversion<T: Send + 'static>(

@@ -125,6 +125,13 @@ impl MemoryPermit {
         self.reserve_bytes(id_count * ANSWER_BYTES)
     }
 
+    /// Moves up to `max_bytes` into a new permit.
+    pub fn split_off(&mut self, max_bytes: usize) -> Self {
+        let byte_count = self.byte_count.min(max_bytes);
+        self.byte_count -= byte_count;
+        Self { budget: Arc::clone(&self.budget), kind: self.kind, byte_count }
+    }
+
     /// Returns all but `max_bytes` to the pool.
     pub fn shrink_to(&mut self, max_bytes: usize) {
         let released_bytes = self.byte_count.saturating_sub(max_bytes);

@@ -1,7 +1,12 @@
 //! The routes that read many accounts or payments. They use POST, because the IDs exceed a URL.
 
+use std::future::ready;
+
 use axum::response::Response;
-use mergeledger_client::{AccountsAtBlock, Consistency};
+use futures_util::FutureExt;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use mergeledger_client::{AccountsAtBlock, Client, ClientError, Consistency, Rejection};
+use mergeledger_schema::OperationId;
 use mergeledger_schema::request::{
     AccountLookupRequest, Lookup, PaymentLookupRequest, parse_account_lookup, parse_payment_lookup,
 };
@@ -9,13 +14,17 @@ use mergeledger_schema::response::{
     AccountListResponse, BalanceListResponse, PaymentLookupResponse,
 };
 use mergeledger_types::AccountId;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::body_budget::{MemoryPermit, PoolKind};
 use crate::limits::MAX_LOOKUP_ID_COUNT;
 use crate::openapi::BatchLookupProblems;
 use crate::reads::ReadConsistency;
-use crate::request::ApiRequest;
+use crate::request::{ApiRequest, WaitHeader};
 use crate::{SharedGateway, problem::Problem};
+
+/// A lookup with a deadline is split after this part of its time.
+const UNSPLIT_TIME_DIVISOR: u32 = 4;
 
 /// Get many accounts at one block
 #[utoipa::path(
@@ -72,6 +81,7 @@ async fn read_accounts(
     post,
     path = "/v1/payments/lookup",
     tag = "payments",
+    params(WaitHeader),
     request_body = PaymentLookupRequest,
     responses((status = OK, description = "The operations", body = PaymentLookupResponse), BatchLookupProblems)
 )]
@@ -81,8 +91,79 @@ pub(crate) async fn look_up_payments(mut request: ApiRequest) -> Result<Response
     let lookup = parse_payment_lookup(&body.text)?;
     let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let ids = lookup.parse_ids()?;
-    let list = PaymentLookupResponse::read_payments(&caller.client, ids, consistency).await?;
+    let (client, permit) = (&caller.client, &mut body.memory_permit);
+    let list = match request.deadline.filter(|_| ids.len() > 1) {
+        Some(deadline) => read_until_deadline(client, ids, consistency, deadline, permit).await?,
+        None => PaymentLookupResponse::read_payments(client, ids, consistency).await?,
+    };
     gateway.budgets.lists.create_json_response(caller.secret_hash, list.encode_json())
+}
+
+/// A node answers a query only when it has resolved every ID. So a lookup that is slow or fails is
+/// replaced with one call per ID, if `permit` has the memory for those.
+async fn read_until_deadline(
+    client: &Client,
+    ids: Vec<OperationId>,
+    consistency: Consistency,
+    deadline: Instant,
+    permit: &mut MemoryPermit,
+) -> Result<PaymentLookupResponse, ClientError> {
+    let read_ids = |ids| PaymentLookupResponse::read_payments(client, ids, consistency);
+    let mut lookup = Box::pin(read_ids(ids.clone()));
+    let unsplit_time = deadline.saturating_duration_since(Instant::now()) / UNSPLIT_TIME_DIVISOR;
+    let result = timeout(unsplit_time, &mut lookup).await;
+    // A call has its future, and about as much again in the client.
+    let split_bytes = 2 * size_of_val(&*lookup) * ids.len();
+    if matches!(result, Ok(Ok(_))) || permit.reserve_bytes(split_bytes).is_err() {
+        return if let Ok(result) = result { result } else { lookup.await };
+    }
+    drop(lookup);
+    let calls = ids.iter().map(|id| read_ids(vec![id.clone()]));
+    merge_answers(&ids, collect_results(calls, deadline).await)
+}
+
+/// Returns `None` for the calls that are pending at `deadline`. If none has succeeded by then, it waits for
+/// all: an answer without results would keep the caller from trying another gateway.
+async fn collect_results<T, E>(
+    calls: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>>,
+    deadline: Instant,
+) -> Vec<Option<Result<T, E>>> {
+    let mut results = Vec::from_iter((0..calls.len()).map(|_| None));
+    let calls = calls.enumerate().map(|(index, call)| call.map(move |result| (index, result)));
+    let mut calls = FuturesUnordered::from_iter(calls);
+    let mut record_result = |(index, result)| {
+        results[index] = Some(result);
+        ready(())
+    };
+    let mut has_succeeded = false;
+    let early_results = calls.by_ref().inspect(|(_, result)| has_succeeded |= result.is_ok());
+    _ = timeout_at(deadline, early_results.for_each(&mut record_result)).await;
+    if !has_succeeded {
+        calls.for_each(record_result).await;
+    }
+    results
+}
+
+/// Fails if no ID has an answer, and with `BlocksLost` only if that is the error of every ID.
+fn merge_answers(
+    ids: &[OperationId],
+    results: Vec<Option<Result<PaymentLookupResponse, ClientError>>>,
+) -> Result<PaymentLookupResponse, ClientError> {
+    let (mut list, mut errors) = (PaymentLookupResponse::default(), Vec::new());
+    for (id, result) in ids.iter().zip(results) {
+        if let Some(Ok(answer)) = result {
+            list.payments.extend(answer.payments);
+            list.missing.extend(answer.missing);
+        } else {
+            list.unanswered.push(id.text.clone());
+            errors.extend(result.and_then(Result::err));
+        }
+    }
+    let is_loss = |error: &_| matches!(error, ClientError::Rejected(Rejection::BlocksLost(_)));
+    match errors.into_iter().min_by_key(is_loss) {
+        Some(error) if list.unanswered.len() == ids.len() => Err(error),
+        _ => Ok(list),
+    }
 }
 
 async fn admit_lookup<Id>(
@@ -95,4 +176,27 @@ async fn admit_lookup<Id>(
     }
     permit.reserve_answers(ids.len())?;
     Ok(ReadConsistency::from_min_block(&gateway.client, *min_block).await?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    async fn collect_after_two_seconds(calls: &[(u64, Result<(), ()>)]) -> Vec<Option<bool>> {
+        let calls = calls.iter().map(|&(seconds, result)| {
+            tokio::time::sleep(Duration::from_secs(seconds)).map(move |()| result)
+        });
+        let results = collect_results(calls, Instant::now() + Duration::from_secs(2)).await;
+        results.into_iter().map(|result| Some(result?.is_ok())).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deadline_ends_the_calls_only_if_one_has_succeeded() {
+        let results = collect_after_two_seconds(&[(3, Ok(())), (1, Ok(())), (1, Err(()))]).await;
+        assert_eq!(results, [None, Some(true), Some(false)]);
+        let results = collect_after_two_seconds(&[(3, Ok(())), (1, Err(()))]).await;
+        assert_eq!(results, [Some(true), Some(false)]);
+    }
 }

@@ -4,11 +4,15 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::extract::{Query, Request};
-use axum::http::Uri;
+use axum::http::{HeaderMap, HeaderName, Uri};
 use percent_encoding::percent_decode_str;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use utoipa::IntoParams;
 
 use crate::body::{PendingBody, RequestText};
 use crate::body_budget::{MemoryPermit, PoolKind};
@@ -18,11 +22,23 @@ use crate::submission::IdempotencyKey;
 use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it describes the header that `parse_deadline` reads")]
+pub(crate) struct WaitHeader {
+    /// With `wait=SECONDS`, a request that has only some of its results at that time gets those.
+    #[serde(rename = "Prefer")]
+    #[param(nullable = false, example = "wait=4")]
+    prefer: Option<String>,
+}
+
 pub(crate) struct ApiRequest {
     pub gateway: SharedGateway,
     pub caller: Arc<Caller>,
     /// For the response.
     pub coding: ContentCoding,
+    /// When the caller prefers the results so far to a longer wait.
+    pub deadline: Option<Instant>,
     uri: Uri,
     /// The part of the path that is the parameter `id`.
     id_range: Range<usize>,
@@ -43,6 +59,7 @@ impl ApiRequest {
             gateway,
             caller,
             coding: ContentCoding::from_request(&head.headers),
+            deadline: parse_deadline(&head.headers),
             id_range,
             key: Some(IdempotencyKey::from_headers(&head.headers)),
             body: Mutex::new(Some(PendingBody::new(&head, body))),
@@ -82,6 +99,37 @@ impl ApiRequest {
     }
 }
 
+fn parse_deadline(headers: &HeaderMap) -> Option<Instant> {
+    static NAME: HeaderName = HeaderName::from_static("prefer");
+    let values = headers.get_all(&NAME).iter().filter_map(|value| value.to_str().ok());
+    let wait = parse_wait(values)?;
+    Instant::now().checked_add(wait)
+}
+
+/// Reads the preference `wait` of RFC 7240, which may also have a fraction. An invalid value is ignored.
+fn parse_wait<'a>(values: impl Iterator<Item = &'a str>) -> Option<Duration> {
+    let (_, seconds) = values
+        .flat_map(|value| value.split(','))
+        .filter_map(|preference| preference.split(';').next()?.split_once('='))
+        .find(|(name, _)| name.trim().eq_ignore_ascii_case("wait"))?;
+    Duration::try_from_secs_f64(seconds.trim().trim_matches('"').parse().ok()?).ok()
+}
+
 pub(crate) fn count_uri_bytes(uri: &Uri) -> usize {
     uri.path_and_query().map_or(0, |path| path.as_str().len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_is_found_among_other_preferences() {
+        let parse_millis = |value| parse_wait([value].into_iter()).map(|it| it.as_millis());
+        assert_eq!(parse_millis("wait=4"), Some(4000));
+        assert_eq!(parse_millis(r#"respond-async, a=b, Wait = "0.5"; c=d, wait=9"#), Some(500));
+        for value in ["", "wait", "wait=", "wait=-1", "wait=NaN", "wait=1e99", "a; wait=1"] {
+            assert_eq!(parse_millis(value), None, "{value}");
+        }
+    }
 }

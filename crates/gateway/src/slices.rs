@@ -4,6 +4,7 @@
 //! let it lengthen every token's blocks. See `journal/http-2-server.md`.
 
 use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -22,33 +23,47 @@ const SLICE_LEG_COUNT: usize = 1 << 16;
 /// With a queue as long as an attempt of the libraries, each batch would start as its caller leaves.
 const SLICE_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BatchResults {
     pub results: Vec<SubmitResult>,
     /// By index. See [`mergeledger_client::BatchResult::find_legacy_id`].
     pub legacy_ids: BTreeMap<usize, PaymentId>,
 }
 
-impl BatchResults {
-    /// Appends the results of `operations`, and returns whether any is known.
-    async fn submit_slice(&mut self, client: &Client, operations: OperationTable) -> bool {
-        let offset = self.results.len();
-        self.results.resize(offset + operations.len(), SubmitResult::Unknown);
+/// The results so far, which the handler may read while the submission is pending.
+pub(crate) struct BatchProgress(Mutex<BatchResults>);
+
+impl BatchProgress {
+    pub fn new(operation_count: usize) -> Self {
+        let results = vec![SubmitResult::Unknown; operation_count];
+        Self(Mutex::new(BatchResults { results, legacy_ids: BTreeMap::new() }))
+    }
+
+    pub fn lock_results(&self) -> MutexGuard<'_, BatchResults> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn has_known_result(&self, offset: usize) -> bool {
+        self.lock_results().results[offset..].iter().any(|it| *it != SubmitResult::Unknown)
+    }
+
+    /// `offset` is the index of the first of `operations` in the batch.
+    async fn submit_slice(&self, client: &Client, operations: OperationTable, offset: usize) {
         let mut stream = client.submit_streaming(operations);
         while let Some(chunk) = stream.next_results().await {
+            let mut batch = self.lock_results();
             for (index, result) in chunk {
                 let position = offset + index as usize;
-                self.results[position] = result;
-                self.legacy_ids.extend(stream.find_legacy_id(index).map(|id| (position, id)));
+                batch.results[position] = result;
+                batch.legacy_ids.extend(stream.find_legacy_id(index).map(|id| (position, id)));
             }
         }
-        self.results[offset..].iter().any(|result| *result != SubmitResult::Unknown)
     }
 
     /// Submits nothing after the timeout of a slice. Nor after its caller has left, because the
     /// caller's retry waits for the same lock.
     async fn submit_slices(
-        &mut self,
+        &self,
         caller: &Caller,
         operations: OperationTable,
     ) -> Result<(), Problem> {
@@ -66,15 +81,17 @@ impl BatchResults {
             let mut slice = OperationTable::default();
             for index in 0..operations.len() {
                 slice.push_from(&operations, index);
-                if (count_extra_legs(&slice) >= SLICE_LEG_COUNT || index + 1 == operations.len())
-                    && (!self.submit_slice(client, std::mem::take(&mut slice)).await
-                        || wait_until_abandoned().now_or_never().is_some())
-                {
-                    break;
+                if count_extra_legs(&slice) >= SLICE_LEG_COUNT || index + 1 == operations.len() {
+                    let offset = index + 1 - slice.len();
+                    self.submit_slice(client, std::mem::take(&mut slice), offset).await;
+                    if !self.has_known_result(offset)
+                        || wait_until_abandoned().now_or_never().is_some()
+                    {
+                        break;
+                    }
                 }
             }
         }
-        self.results.resize(operations.len(), SubmitResult::Unknown);
         Ok(())
     }
 }
@@ -82,14 +99,14 @@ impl BatchResults {
 pub(crate) async fn submit_batch(
     caller: &Caller,
     operations: OperationTable,
-) -> Result<BatchResults, Problem> {
-    let mut results = BatchResults::default();
+    progress: &BatchProgress,
+) -> Result<(), Problem> {
     if count_extra_legs(&operations) > MAX_UNSLICED_LEG_COUNT {
-        Box::pin(results.submit_slices(caller, operations)).await?;
+        Box::pin(progress.submit_slices(caller, operations)).await?;
     } else {
-        results.submit_slice(&caller.client, operations).await;
+        progress.submit_slice(&caller.client, operations, 0).await;
     }
-    Ok(results)
+    Ok(())
 }
 
 fn count_extra_legs(operations: &OperationTable) -> usize {

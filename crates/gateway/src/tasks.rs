@@ -1,8 +1,9 @@
 //! Work that runs outside the task of its connection.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use axum::response::Response;
 use futures_util::future::{BoxFuture, FutureExt};
@@ -11,12 +12,14 @@ use tokio::task::JoinHandle;
 
 tokio::task_local! {
     static DETACHED_WRITE: ();
+    static EARLY_RESPONSE: Cell<Option<Response>>;
 }
 
 /// Runs the handler of a write to its end, even if the connection closes. The client cannot withdraw
 /// a submitted operation, so the handler must keep its permits until the operation has a result.
 ///
-/// It becomes a task of its own only if it is dropped before its end.
+/// It becomes a task of its own only if it is dropped before the handler's end, as it is after
+/// [`send_early_response`].
 pub(crate) struct DetachableWrite<P: Send + 'static>(Option<(BoxFuture<'static, Response>, P)>);
 
 impl<P: Send> DetachableWrite<P> {
@@ -30,9 +33,15 @@ impl<P: Send + Unpin> Future for DetachableWrite<P> {
     type Output = Response;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response> {
-        let response = ready!(self.0.as_mut().expect("it is pending").0.poll_unpin(context));
-        self.0 = None;
-        Poll::Ready(response)
+        EARLY_RESPONSE.sync_scope(Cell::new(None), || {
+            match self.0.as_mut().expect("it is pending").0.poll_unpin(context) {
+                Poll::Pending => EARLY_RESPONSE.with(Cell::take).map_or(Poll::Pending, Poll::Ready),
+                Poll::Ready(response) => {
+                    self.0 = None;
+                    Poll::Ready(response)
+                }
+            }
+        })
     }
 }
 
@@ -52,6 +61,12 @@ pub(crate) async fn wait_until_abandoned() {
     poll_fn(|_| DETACHED_WRITE.try_with(|()| Poll::Ready(())).unwrap_or(Poll::Pending)).await
 }
 
+/// Answers the caller of a [`DetachableWrite`]. The handler continues as an abandoned one, with its permits.
+pub(crate) async fn send_early_response(response: Response) {
+    _ = EARLY_RESPONSE.try_with(|slot| slot.set(Some(response)));
+    wait_until_abandoned().await
+}
+
 pub(crate) async fn join_task<T>(task: JoinHandle<T>) -> T {
     match task.await {
         Ok(value) => value,
@@ -65,7 +80,9 @@ pub(crate) async fn join_task<T>(task: JoinHandle<T>) -> T {
 mod tests {
     use std::sync::Arc;
 
-    use tokio::sync::{Notify, Semaphore};
+    use axum::http::StatusCode;
+    use axum::response::IntoResponse;
+    use tokio::sync::{Notify, Semaphore, oneshot};
 
     use super::*;
 
@@ -88,5 +105,20 @@ mod tests {
         assert_eq!(budget.available_permits(), 0);
         result.notify_one();
         assert!(budget.acquire_many(2).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn write_keeps_its_permit_after_an_early_response() {
+        let (budget, (sender, result)) = (Arc::new(Semaphore::new(1)), oneshot::channel());
+        let handler = async move {
+            send_early_response(StatusCode::ACCEPTED.into_response()).await;
+            result.await.unwrap()
+        };
+        let permit = Arc::clone(&budget).try_acquire_owned().unwrap();
+        let response = DetachableWrite::new(handler.boxed(), permit).await;
+        tokio::task::yield_now().await;
+        assert_eq!((response.status(), budget.available_permits()), (StatusCode::ACCEPTED, 0));
+        sender.send(Response::default()).unwrap();
+        assert!(budget.acquire().await.is_ok());
     }
 }

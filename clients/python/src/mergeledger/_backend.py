@@ -1,7 +1,7 @@
 """The I/O that the shared logic needs. Each client has its own implementation."""
 
 from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
-from typing import Any, Literal, NamedTuple, Protocol, TypeVar
+from typing import Any, Literal, NamedTuple, Protocol, TypeVar, cast
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
@@ -28,6 +28,22 @@ class AttemptError(Exception):
         self.stage = stage
 
 
+class DeferredOutcome(NamedTuple):
+    """The outcome of a merged call that continues after the others of its batch have returned."""
+
+    get_outcomes: Callable[[], Awaitable[Sequence[object]]]
+    outcome_index: int
+
+
+async def resolve_outcome(outcome: Value | DeferredOutcome) -> Value:
+    current: object = outcome
+    while isinstance(current, DeferredOutcome):
+        current = (await current.get_outcomes())[current.outcome_index]
+    if isinstance(current, Exception):
+        raise current
+    return cast(Value, current)
+
+
 class Backend(Protocol):
     async def send_attempt(
         self, url: str, body: bytes | None, headers: dict[str, str], timeout: float
@@ -40,6 +56,9 @@ class Backend(Protocol):
         self, first: Coroutine[Any, Any, Value], second: Coroutine[Any, Any, Value]
     ) -> tuple[Value, Value]:
         """Run both coroutines concurrently."""
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Value]) -> Callable[[], Awaitable[Value]]:
+        """Run `coroutine` concurrently. Any number of callers may await the returned function."""
 
     def create_batcher(
         self, handle_batch: BatchHandler[Item, Value]

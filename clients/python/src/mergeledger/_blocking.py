@@ -5,6 +5,7 @@ import ssl
 import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Generic, cast
 
@@ -80,6 +81,21 @@ class BlockingBackend:
         first_value = await first
         thread.join()
         return first_value, values[0]
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Value]) -> Callable[[], Awaitable[Value]]:
+        future: Future[Value] = Future()
+
+        def run_task() -> None:
+            try:
+                future.set_result(run_coroutine(coroutine))
+            except BaseException as error:
+                future.set_exception(error)
+
+        async def get_value() -> Value:
+            return future.result()
+
+        threading.Thread(target=run_task, daemon=True).start()
+        return get_value
 
     def create_batcher(
         self, handle_batch: BatchHandler[Item, Value]

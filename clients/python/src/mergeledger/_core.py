@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import (
     AsyncIterator,
+    Awaitable,
     Callable,
     Coroutine,
     Iterable,
@@ -18,16 +19,17 @@ from functools import partial
 from typing import Any
 from urllib.parse import urlencode
 
-from mergeledger._backend import Backend, Item, Value
+from mergeledger._backend import Backend, DeferredOutcome, Item, Value, resolve_outcome
 from mergeledger._submission import (
     ROW_ERROR_STATUSES,
     Row,
+    RowOutcome,
     Submitter,
     create_unknown_result,
     encode_row,
     split_batches,
 )
-from mergeledger._transport import AttemptHistory, Transport
+from mergeledger._transport import REMAINDER_RETRY_SECONDS, AttemptHistory, Transport
 from mergeledger.errors import ApiError, LedgerError, UnavailableError
 from mergeledger.operations import (
     Cancel,
@@ -75,10 +77,14 @@ class ClientCore:
         self._transport = Transport(backend, urls, token, attempt_timeout)
         self._submitter = Submitter(self._transport, backend)
         self._run_pair = backend.run_pair
+        self._sleep, self._start_task = backend.sleep, backend.start_task
         self._timeout = timeout
         self._batch_size = batch_size
+        self._merge_write: Callable[[Row], Awaitable[Result | DeferredOutcome]]
         self._merge_write = backend.create_batcher(self._submit_merged)
-        self._merge_lookup = backend.create_batcher(partial(self._read_merged, self.get_payments))
+        self._merge_lookup = backend.create_batcher(
+            partial(self._read_merged, self._look_up_merged)
+        )
         self._merge_current_read, self._merge_monotonic_read = (
             backend.create_batcher(
                 partial(self._read_merged, partial(self.get_accounts, current=current))
@@ -96,7 +102,7 @@ class ClientCore:
         row = encode_row(operation)
         del operation  # The garbage collector's time grows with the objects of waiting calls.
         try:
-            return await self._merge_write(row)
+            return await resolve_outcome(await self._merge_write(row))
         except UnavailableError as error:
             return create_unknown_result(row, error)
 
@@ -118,6 +124,7 @@ class ClientCore:
             ):
                 if isinstance(outcome, LedgerError):
                     raise outcome
+                assert isinstance(outcome, Result)
                 is_available &= outcome.status != "unknown"
                 results.append(outcome)
         return results
@@ -207,14 +214,47 @@ class ClientCore:
         `None` is not a refusal: the operation may still commit.
         """
         _check_payment_id(payment_id)  # An invalid ID must raise here, and not in the shared batch.
-        return await self._merge_lookup(payment_id)
+        return await resolve_outcome(await self._merge_lookup(payment_id))
 
     async def get_payments(self, payment_ids: Sequence[str]) -> list[Payment | None]:
         """Like `get_payment` for any number of IDs, in requests of up to 10,000."""
-        # The reply repeats a row as often as the request has its ID, so no results share a value.
+        replies = [
+            await self._look_up_ids("payments", ids, current=True)
+            for ids in _split_lookup_ids(payment_ids)
+        ]
+        return self._decode_payments(payment_ids, replies)
+
+    async def _look_up_merged(
+        self, payment_ids: list[str], deadline: float | None = None
+    ) -> list[Payment | DeferredOutcome | None]:
+        """Defer the IDs that the gateway leaves unanswered, and retry them until `deadline`."""
+        deadline = deadline or time.monotonic() + self._timeout
+        replies = [
+            await self._look_up_ids("payments", ids, True, deadline, allows_partial_reply=True)
+            for ids in _split_lookup_ids(payment_ids)
+        ]
+        outcomes: list[Payment | DeferredOutcome | None]
+        outcomes = [*self._decode_payments(payment_ids, replies)]
+        unanswered_ids = {item for reply in replies for item in reply.get("unanswered", ())}
+        pending = [index for index, item in enumerate(payment_ids) if item in unanswered_ids]
+
+        async def retry_lookups() -> Sequence[object]:
+            await self._sleep(REMAINDER_RETRY_SECONDS)
+            read_items = partial(self._look_up_merged, deadline=deadline)
+            return await self._read_merged(read_items, [payment_ids[index] for index in pending])
+
+        if pending:
+            get_outcomes = self._start_task(retry_lookups())
+            for retry_index, index in enumerate(pending):
+                outcomes[index] = DeferredOutcome(get_outcomes, retry_index)
+        return outcomes
+
+    def _decode_payments(
+        self, payment_ids: Sequence[str], replies: list[dict[str, Any]]
+    ) -> list[Payment | None]:
+        # A reply repeats a row as often as the request has its ID, so no results share a value.
         found = defaultdict(list)
-        for ids in _split_lookup_ids(payment_ids):
-            reply = await self._look_up_ids("payments", ids, current=True)
+        for reply in replies:
             for fields in reply["payments"]:
                 found[fields["id"]].append(fields)
         self._transport.observe_block(
@@ -352,7 +392,7 @@ class ClientCore:
             reply.update(status=status, reason=error.code, message=error.detail)
         return SettlementResult.decode_json({**reply, "key": key})
 
-    async def _submit_merged(self, rows: list[Row]) -> list[Result | LedgerError]:
+    async def _submit_merged(self, rows: list[Row]) -> list[RowOutcome]:
         deadline = time.monotonic() + self._timeout
         return await self._submitter.submit_rows(rows, deadline, AttemptHistory(), is_merged=True)
 
@@ -376,12 +416,20 @@ class ClientCore:
         return first + second
 
     async def _look_up_ids(
-        self, resource: str, ids: Iterable[str], current: bool
+        self,
+        resource: str,
+        ids: Iterable[str],
+        current: bool,
+        deadline: float | None = None,
+        *,
+        allows_partial_reply: bool = False,
     ) -> dict[str, Any]:
         min_block = None if current else self.newest_block
         body = json.dumps({"ids": list(ids), **_encode_parameters(min_block=min_block)}).encode()
-        deadline = time.monotonic() + self._timeout
-        return await self._transport.send_request(f"/v1/{resource}/lookup", body, deadline)
+        deadline = deadline or time.monotonic() + self._timeout
+        return await self._transport.send_request(
+            f"/v1/{resource}/lookup", body, deadline, allows_partial_reply=allows_partial_reply
+        )
 
     async def _read_path(self, path: str, current: bool, **parameters: str) -> dict[str, Any]:
         if not current and self.newest_block is not None:

@@ -9,14 +9,13 @@ from typing import Any
 
 import orjson
 
-from mergeledger._backend import Backend
-from mergeledger._transport import AttemptHistory, Transport
+from mergeledger._backend import Backend, DeferredOutcome
+from mergeledger._transport import REMAINDER_RETRY_SECONDS, AttemptHistory, Transport
 from mergeledger.errors import ApiError, LedgerError, UnavailableError
 from mergeledger.operations import Operation, Settlement
 from mergeledger.results import Result
 
 _MAX_REQUEST_BYTES = 32 << 20
-_UNKNOWN_RETRY_SECONDS = 0.1
 
 ROW_ERROR_STATUSES = (400, 403, 413)
 """The rejections of a whole request that one of its rows can cause."""
@@ -24,6 +23,8 @@ ROW_ERROR_STATUSES = (400, 403, 413)
 
 Row = tuple[str | None, str | None, bytes]
 """An operation's ID, key and JSON. The garbage collector skips a plain tuple of such values."""
+
+RowOutcome = Result | LedgerError | DeferredOutcome
 
 
 def encode_row(operation: Operation | Settlement) -> Row:
@@ -75,12 +76,13 @@ class Submitter:
 
     async def submit_rows(
         self, rows: Sequence[Row], deadline: float, attempts: AttemptHistory, *, is_merged: bool
-    ) -> list[Result | LedgerError]:
+    ) -> list[RowOutcome]:
         """Return a result for each row, or an error if no attempt can have applied it.
 
         Merged rows are of different callers, so a rejected request is bisected to find the cause.
+        For the same reason, only merged rows are deferred, once others have their results.
         """
-        outcomes: dict[int, Result | LedgerError] = {}
+        outcomes: dict[int, RowOutcome] = {}
         pending = list(range(len(rows)))
         while pending:
             sizes = itertools.accumulate([len(rows[index][2]) for index in pending])
@@ -89,7 +91,12 @@ class Submitter:
             check_reply = partial(_check_results, [rows[index] for index in sent])
             try:
                 reply = await self._transport.send_request(
-                    "/v1/operations", body, deadline, attempts=attempts, check_reply=check_reply
+                    "/v1/operations",
+                    body,
+                    deadline,
+                    attempts=attempts,
+                    allows_partial_reply=True,
+                    check_reply=check_reply,
                 )
                 outcomes |= self._decode_results(rows, sent, reply["results"], attempts)
             except LedgerError as error:
@@ -106,7 +113,14 @@ class Submitter:
             pending = [index for index in pending if index not in outcomes]
             if pending and pending[0] <= sent[-1]:
                 attempts.may_apply = True
-                await self._backend.sleep(_UNKNOWN_RETRY_SECONDS)
+                if is_merged and outcomes:
+                    pending_rows = [rows[index] for index in pending]
+                    retry = self.submit_rows(pending_rows, deadline, attempts, is_merged=True)
+                    get_outcomes = self._backend.start_task(retry)
+                    for retry_index, index in enumerate(pending):
+                        outcomes[index] = DeferredOutcome(get_outcomes, retry_index)
+                    break
+                await self._backend.sleep(REMAINDER_RETRY_SECONDS)
         return [outcomes[index] for index in range(len(rows))]
 
     async def _resolve_error(
@@ -116,7 +130,7 @@ class Submitter:
         deadline: float,
         attempts: AttemptHistory,
         is_merged: bool,
-    ) -> Sequence[Result | LedgerError]:
+    ) -> Sequence[RowOutcome]:
         is_row_error = isinstance(error, ApiError) and error.status in ROW_ERROR_STATUSES
         if is_merged and is_row_error and (middle := len(rows) // 2):
             first, second = await self._backend.run_pair(

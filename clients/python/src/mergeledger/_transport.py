@@ -15,6 +15,10 @@ from mergeledger.errors import ApiError, CertificateError, UnavailableError
 
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
+_PARTIAL_REPLY_TIME_RATIO = 0.8
+"""A partial reply is due after this part of an attempt's time. The rest is for its transfer."""
+REMAINDER_RETRY_SECONDS = 0.1
+"""Precedes the retry of the part of a request that got no result."""
 
 _UNSUBMITTED_STATUSES = (408, 429)
 """The transient statuses of an attempt that has submitted nothing."""
@@ -67,11 +71,13 @@ class Transport:
         *,
         attempts: AttemptHistory | None = None,
         idempotency_key: str | None = None,
+        allows_partial_reply: bool = False,
         check_reply: Callable[[dict[str, Any]], None] = lambda _: None,
     ) -> dict[str, Any]:
         """Send a GET, or a POST of `body`, until a gateway answers or `deadline` passes.
 
         `wait_seconds` extends the timeout of each attempt, for long polling.
+        `allows_partial_reply` asks for the results so far, shortly before an attempt's timeout.
         `check_reply` gets a successful reply. If it raises `ValueError`, the request is retried.
         This updates `attempts`, and the newest block from the field `block` of any reply.
         """
@@ -85,10 +91,11 @@ class Transport:
         url_index = self._url_index
         while (remaining := deadline - time.monotonic()) > 0:
             url, timeout = self._urls[url_index], min(remaining, attempt_timeout)
+            headers = self._headers | key_header
+            if allows_partial_reply:
+                headers["Prefer"] = f"wait={round(_PARTIAL_REPLY_TIME_RATIO * timeout, 3):g}"
             try:
-                response = await self._backend.send_attempt(
-                    url + path, body, self._headers | key_header, timeout
-                )
+                response = await self._backend.send_attempt(url + path, body, headers, timeout)
             except AttemptError as error:
                 failure = f"{url}: {error}"
                 if self._url_index == url_index:

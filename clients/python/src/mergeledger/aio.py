@@ -99,6 +99,12 @@ class _AsyncBackend:
         first_value, second_value = await asyncio.gather(first, second)
         return first_value, second_value
 
+    def start_task(self, coroutine: Coroutine[Any, Any, Value]) -> Callable[[], Awaitable[Value]]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return partial(asyncio.shield, task)
+
     def create_batcher(
         self, handle_batch: BatchHandler[Item, Value]
     ) -> Callable[[Item], Awaitable[Value]]:

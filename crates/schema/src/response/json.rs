@@ -129,6 +129,12 @@ impl OptionalField for bool {
     }
 }
 
+impl OptionalField for Vec<String> {
+    fn is_present(&self) -> bool {
+        !self.is_empty()
+    }
+}
+
 impl OptionalField for SmallVec<[LegResponse; 1]> {
     fn is_present(&self) -> bool {
         !self.is_empty()
@@ -175,7 +181,7 @@ macro_rules! implement_object {
 implement_object!(ResultResponse:
     id key? status settlement_id? block? amount? replayed? reason? account? field? message?
 );
-implement_object!(PaymentLookupResponse: payments missing);
+implement_object!(PaymentLookupResponse: payments missing unanswered?);
 implement_object!(LegResponse: leg? from to amount asset);
 implement_object!(PaymentResponse:
     id uuid? operation_type("type") status block reason? account? legs? from? to? amount? asset?
@@ -279,7 +285,9 @@ mod tests {
                 settled_payment_id: create_text(17), actor: create_text(18), lineage: Lineage(19)
             });
             let (payments, missing) = (vec![payment; 2], vec![create_text(0)]);
-            check_encoding(&PaymentLookupResponse { payments, missing });
+            let unanswered = vec![create_text(1)];
+            check_encoding(&PaymentLookupResponse { payments, missing, unanswered });
+            check_encoding(&PaymentLookupResponse::default());
         }
     }
 

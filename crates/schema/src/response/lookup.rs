@@ -14,6 +14,9 @@ pub struct PaymentLookupResponse {
     pub payments: Vec<PaymentResponse>,
     /// The requested IDs that have none.
     pub missing: Vec<String>,
+    /// Only after `Prefer: wait`: the IDs that could not be read in time. They may have an outcome.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanswered: Vec<String>,
 }
 
 impl PaymentLookupResponse {
