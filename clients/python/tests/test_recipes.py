@@ -142,13 +142,14 @@ def test_closing_leaves_held_money_to_the_merchant(
 ):
     (customer, payout_account), merchant = accounts, next(ACCOUNT_IDS)
     client.submit(CreateAccount(merchant, 1))
-    hold, sweep_account = Hold(customer, 80, 1, 900), recipes.sweep_account
+    hold, commit_operation = Hold(customer, 80, 1, 900), recipes.commit_operation
 
-    def hold_and_sweep(*arguments):
-        client.submit(hold)
-        sweep_account(*arguments)
+    def submit_hold_before_sweep(created_at, key, operation):
+        if isinstance(operation, recipes.Sweep):
+            client.submit(hold)
+        return commit_operation(created_at, key, operation)
 
-    monkeypatch.setattr(recipes, "sweep_account", hold_and_sweep)
+    monkeypatch.setattr(recipes, "commit_operation", submit_hold_before_sweep)
     if not is_concurrent:
         client.submit(hold)
     for _ in range(2):
