@@ -280,3 +280,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The tests of newcomer-1 and -3, reports-22, scopes-2 and -15, migration-5, clocks-2 and -13, heads-7 and snapshots-1 | No longer expected failures. That of clocks-13 no longer accepts an exit, and that of snapshots-1 has four seeds. | Stricter, with the same faults and limits. |
 | The two `quorum_config_*` tests, `revocation_of_a_token_waits_for_a_majority_of_the_voters`, and the four unit tests of `token_lease.rs` | Replaced by two `confirmed_config_*` tests, because every lease now starts before a barrier (feeds-5). | Stricter about an outdated majority. The other five tested deleted code. No unit test checks any longer that a lease starts before its request. |
 | The three expected failures of memory-1 | Replaced by one with a new cluster, the same bound of 25%, and a pause of each node; and by an ordinary test of the cache's factor. | After the fix, two were at their threshold (1,300 MiB against 1,297), and the third depended on luck in eight clusters. The bound of 5% from the start of an overload has no test now. |
+| `test_closing_leaves_held_money_to_the_merchant`; the test of libraries-6 | The first injects its hold before the `Sweep`, because the recipe no longer calls `sweep_account`. The second is no longer an expected failure, and adds a refund. | As strict; stricter. |
