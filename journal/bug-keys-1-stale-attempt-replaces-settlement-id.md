@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** An empty map per batch.
 
-**Test.** `stored_id_is_that_of_the_attempt_that_delivers_the_outcome`.
+**Test.** `stored_id_is_that_of_the_attempt_that_delivers_the_outcome`. The tester's script showed the bug in three of three runs, and in none of three with the fix.

@@ -259,6 +259,7 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | --- | --- | --- |
 | `congestion_of_rounds_ends_after_a_burst`, and `..._in_every_seed` | Pass again, identical to those of `14d9c165`. `..._within_a_minute_after_a_burst` is deleted. | Stricter: the same nine seeds, within 16 s instead of 58 s. The margin is about a tenth of the rate, so a change of timing can fail a seed ([ties-1](bug-ties-1-backlog-drains-slowly.md)). |
 | The executor's two models of period usage; `contested_key_is_a_conflict_only_once_it_has_a_record`; the fixture of `deferred_actors.rs` | Under rules 6, the models apply each update by itself (rules-9), and a block refuses an excessive contestant at once (rules-6). The fixture, which imitates 0.5.0, executes under rules 5 (rules-8). | As strict: the former expectations remain for rules 5, except in `hold_usage.rs`, which has only the newest rules. |
+| `chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved`; the check of limits in `execution_equals_the_reference`; the history checker's date of a period | The chain executes under rules 5, and a new test requires no short sweep under rules 6 (listed-13). The two models permit a limit that one block removes and adds (rules-9). | The chain is stricter, and the check of limits as strict. The checker accepts one more date for an account whose block may have removed all its period limits. |
 | `recovery_of_a_restarted_node_does_not_wait_for_the_background_lane`, added in this range | `42685ff0` raised the outage from 12 to 30 s, and the timeout from 10 to 25 s. | A fault test's timing and limit changed, because it passed without the fix. Stricter: the node needs 10 s with the fix, and over 40 s without it. |
 | `reads_of_a_busy_writer_use_spare_slots_and_leave_its_batches_whole` | With four slots, a read takes 20 to 28 ms instead of at least 45 ms, because reads now have frames between slots. New cases have two slots and one. | Stricter: it gains an upper bound. The counts of batch frames are unchanged. |
 | The load model's CPU weights | `Recovery` has the weight of niceness 0 instead of 5. | It follows the server. Every simulated recovery under load gets more CPU time, with unchanged bounds. |
