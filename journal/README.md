@@ -61,6 +61,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [multi-core-nodes](multi-core-nodes.md) | What limits nodes with 8 cores? |
 | Sequencer | [sequencer-messages](sequencer-messages.md) | Which messages and timers give a fast failover at a low cost? |
 | | [partial-partitions](partial-partitions.md) | How does a node reach a leader to which it has no link? |
+| | [clocks](clocks.md) | How does block time stay right beside a wrong clock, and what else reads a wall clock? |
 | | [timing-rules](timing-rules.md) | Which scenario fails without each timer? |
 | | [voter-recovery](voter-recovery.md) | How does a voter restart when its disk may be old? |
 | | [catch-up](catch-up.md) | How does a replica catch up without delaying its siblings? |

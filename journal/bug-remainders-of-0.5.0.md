@@ -6,12 +6,6 @@ Status: open
 **These rows were read, not rerun.** No fix was attempted for them, and none has an expected failure. The figures are those of 0.5.0 or earlier, and 0.6.0 has another flow controller, HTTP/2 server and executor.
 A linked ID is the remainder of a bug whose main cause is fixed.
 
-## Wrong answers
-
-| ID | Trigger | Effect |
-| --- | --- | --- |
-| [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md) | All voters restart, one is declared lost, and the other two clocks differ. | Block time, expiries and period limits follow the earlier clock. |
-
 ## Security
 
 | ID | Trigger | Effect |

@@ -25,3 +25,13 @@ probe responses, and the coordinator starts with the earliest one. A recovery wi
 **Test.** `block_time_is_right_after_a_recovery_with_two_clocks_that_disagree` failed without the fix. It covers a clock that is behind or ahead, on the survivor or the restarted voter.
 
 **Limit.** If every voter has restarted, one is declared lost and the other two clocks disagree, no process knows which is right. Block time then takes the earlier one, because a late time would persist.
+No rule can do better, because two histories give the survivors equal disks and clocks. In one, clock A is right, B is ahead by d, and the outage took t. In the other, B is right, A is behind by d, and the outage took t + d.
+These sources of a third opinion were considered, and not built:
+
+| Source | Why not |
+| --- | --- |
+| Ignore a clock that precedes the last block | That is also a corrected clock after a jump of the majority. The other clock alone could then move block time ahead for good. |
+| The clock of `node declare-lost` | The command usually runs on one of the two machines, whose clock would vote twice. |
+| Each voter's last deviation, on its disk | It says nothing about a clock that changed at the reboot. |
+
+Block time is right again once the clock is corrected, or a third voter joins. The expected failure is `known_bug_block_time_is_right_after_a_full_restart_with_a_lost_voter_and_a_slow_clock`.

@@ -12,8 +12,7 @@ from harness.operations import build_hold, build_mint
 from harness.small_ledger import start_archived_ledger, start_small_ledger
 
 
-@pytest.mark.known_bug("clocks-12")
-@pytest.mark.resources(seconds=30, core_count=2)
+@pytest.mark.resources(seconds=120, core_count=2)
 def test_block_time_recovers_from_pauses_with_one_voter_down_and_one_clock_behind():
     clocks = [WallClock("correct"), WallClock("behind", -600)]
     cluster = start_small_ledger({1: 0}, 3, clocks, block_interval="20ms")

@@ -11,7 +11,7 @@ use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::routes::Routes;
 use mergeledger_types::{BlockNumber, MonotonicTime, NodeId};
 
-use crate::consensus::{MAX_CLOCK_DEVIATION, MemberClocks};
+use crate::consensus::MAX_CLOCK_DEVIATION;
 use crate::context::Context;
 use crate::reports::ReportTable;
 use crate::state::{Entry, State};
@@ -66,7 +66,7 @@ impl CutScheduler {
         state: &State,
         reports: &ReportTable,
         routes: &Routes,
-        clocks: &mut MemberClocks,
+        unix_micros: u64,
     ) -> Option<Entry> {
         if !context.poll_deadline(self.next_cut_time)
             && !self.poll_early_cut(context, state, reports, routes)
@@ -88,7 +88,6 @@ impl CutScheduler {
         {
             return None;
         }
-        let unix_micros = clocks.estimate_unix_micros(context, &state.membership.voters);
         // Strictly later, so that times order a hold and the update that starts a period cap.
         let mut timestamp_micros = unix_micros.max(state.last_timestamp_micros + 1);
         if state.config.requires_new_window(block) {
@@ -101,7 +100,6 @@ impl CutScheduler {
             }
         }
         self.last_cut_time = Some(context.now);
-        clocks.record_block_time(context.now, timestamp_micros);
         let cut = Cut { block, timestamp_micros, ranges: collect_ranges(state, reports) };
         if !cut.ranges.is_empty() {
             self.last_input =

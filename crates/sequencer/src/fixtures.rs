@@ -18,6 +18,7 @@ use mergeledger_types::{
 
 use crate::ancestry::{Ancestry, PromisedBallots};
 use crate::attestation::Attestation;
+use crate::consensus::ClockReadings;
 use crate::marker::Marker;
 use crate::membership::MemberId;
 use crate::message::*;
@@ -172,6 +173,11 @@ pub(crate) fn create_messages() -> Vec<Message> {
         to: voters[1],
         sequence: 9,
         unix_micros: 1 << 50,
+        clock_readings: ClockReadings {
+            monotonic_micros: 7,
+            min_recipient_micros: Some(8),
+            reference_micros: Some(1 << 49),
+        },
         payload: "protobuf".into(),
     };
     let content = FeedContent::Entries { base: POSITION, entries: Vec::new() };

@@ -258,8 +258,11 @@ impl Leader {
         if member.get_leading_term().is_none() {
             return;
         }
-        self.estimated_unix_micros =
-            member.get_clocks().estimate_unix_micros(context, &self.state.membership.voters);
+        self.estimated_unix_micros = member.get_clocks_mut().update_estimate(
+            context,
+            &self.state.membership.voters,
+            self.state.last_timestamp_micros,
+        );
         self.distributor.min_commit_duration = member.commit_timer.get_min_duration();
         self.heads.detect_standstill(context.now, &self.state);
         let committed = member.get_applied_state().expect("a leader has a state");
@@ -273,7 +276,7 @@ impl Leader {
                 &self.state,
                 &self.reports,
                 self.routes.get_routes(),
-                member.get_clocks_mut(),
+                self.estimated_unix_micros,
             )
         {
             if !self.archive_votes.is_empty() {

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{Ancestry, PromisedBallots};
 use crate::attestation::Attestation;
+use crate::consensus::ClockReadings;
 use crate::marker::Marker;
 use crate::membership::{Member, MemberId};
 use crate::recovery::RecoveryBlocker;
@@ -137,6 +138,8 @@ pub(crate) struct RaftEnvelope {
     pub sequence: u64,
     /// The sender's wall clock.
     pub unix_micros: u64,
+    #[serde(default)]
+    pub clock_readings: ClockReadings,
     pub payload: Bytes,
 }
 
@@ -231,7 +234,7 @@ pub(crate) struct LogOrigin {
     pub start: LogPosition,
     pub ancestry: Ancestry,
     pub promised_ballots: PromisedBallots,
-    /// The last cut's time plus the time since, if the sender still is the member that saw that cut.
+    /// The reference clock, if the sender still is a member.
     pub block_time_micros: Option<u64>,
 }
 

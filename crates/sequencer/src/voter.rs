@@ -88,7 +88,7 @@ impl Voter {
             ancestry: state.ancestry.clone(),
             promised_ballots: self.writes.get_promised_ballots().clone(),
             block_time_micros: (self.member.as_ref())
-                .and_then(|member| member.get_clocks().extrapolate_block_time(context)),
+                .and_then(|member| member.get_clocks().read_reference(context)),
         })
     }
 
@@ -275,6 +275,7 @@ mod tests {
                 to,
                 sequence: 0,
                 unix_micros: 0,
+                clock_readings: Default::default(),
                 payload,
             };
             voter.handle_envelope(&mut context, &envelope);

@@ -12,6 +12,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{ProgressState, Raft, RawNode, SnapshotStatus};
 
+use super::MemberClocks;
 use super::storage::MemoryStorage;
 use crate::context::Context;
 use crate::membership::{Member, MemberId, Membership};
@@ -138,6 +139,7 @@ impl Links {
         &mut self,
         context: &mut Context,
         raft: &Raft<MemoryStorage>,
+        clocks: &MemberClocks,
         mut message: RaftMessage,
     ) {
         let id = MemberId(message.to);
@@ -161,6 +163,7 @@ impl Links {
                 to,
                 sequence: self.sent_count,
                 unix_micros: context.unix_micros,
+                clock_readings: clocks.create_readings(context, to),
                 payload: message.write_to_bytes().expect("encoding cannot fail").into(),
             };
             context.send_message(to.node, Message::Raft(envelope));

@@ -24,7 +24,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, Ready, StateRole};
 
-pub(crate) use self::clocks::{ClockSample, MAX_CLOCK_DEVIATION, MemberClocks};
+pub(crate) use self::clocks::{ClockReadings, ClockSample, MAX_CLOCK_DEVIATION, MemberClocks};
 use self::commit_timer::{CommitTimer, LogIndexes};
 use self::election_timer::ElectionTimer;
 use self::links::Links;
@@ -287,7 +287,10 @@ impl RaftMember {
         }
         let is_newest = self.links.record_message(context.now, sender, sequence, &message);
         if is_newest {
-            self.clocks.record_sample(context.now, sender.node, unix_micros);
+            let raft = &self.node.raft;
+            let is_leader = raft.leader_id == sender.id.0 && raft.term == message.term;
+            let sender = (sender, is_leader);
+            self.clocks.record_readings(context.now, sender, unix_micros, envelope.clock_readings);
         }
         if message.msg_type == MessageType::MsgTimeoutNow {
             self.campaign_request = Some(message);
@@ -517,7 +520,7 @@ impl RaftMember {
             if message.msg_type == MessageType::MsgRequestVote {
                 self.vote_rounds.record_request(context, message.term, self.links.identity.id);
             }
-            self.links.send_message(context, &self.node.raft, message);
+            self.links.send_message(context, &self.node.raft, &self.clocks, message);
         }
     }
 
@@ -555,11 +558,6 @@ impl RaftMember {
         for index in self.node.store().get_applied_index() + 1..=commit_index {
             let log_entry = self.node.store().get_entry(index);
             let entry = log_entry.decode();
-            if let Entry::Cut { cut, .. } = &entry
-                && !self.is_leader()
-            {
-                self.clocks.record_block_time(context.now, cut.timestamp_micros);
-            }
             let state = self.node.mut_store().state.as_mut().expect("entries follow a snapshot");
             if applied.entries.is_empty() {
                 applied.base = state.position;

@@ -70,6 +70,7 @@ impl Harness {
             to,
             sequence: 0,
             unix_micros: 0,
+            clock_readings: Default::default(),
             payload: message.write_to_bytes().unwrap().into(),
         };
         self.member.handle_message(&mut self.context, &self.writes, &envelope);

@@ -305,8 +305,7 @@ impl Recovery {
                 promises.iter().map(|(&node, p)| (node, p.status.boot_nonce)).collect();
             promises.retain(|_, promise| !promise.is_durable);
             let stalled_voters = promises.into_keys().collect();
-            let block_time =
-                self.block_times.values().copied().min_by_key(|it| it.extrapolate_time(context));
+            let block_time = self.block_times.values().copied().min_by_key(ClockSample::get_offset);
             return Some(RecoveredState { ballot, state, boot_nonces, stalled_voters, block_time });
         }
         // A fence ends a membership and the use of its handovers, so an attempt that lacks working

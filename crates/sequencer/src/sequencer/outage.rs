@@ -110,7 +110,7 @@ impl Sequencer {
             state.start_generation(ballot, &boot_nonces, stalled_voters);
             self.voter.start_generation(&self.context, state);
             if let (Some(member), Some(sample)) = (self.voter.get_member_mut(), block_time) {
-                member.get_clocks_mut().record_block_time(sample.receive_time, sample.unix_micros);
+                member.get_clocks_mut().set_reference(sample);
             }
             self.schedule_poll();
         }

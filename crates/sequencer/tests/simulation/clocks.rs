@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mergeledger_protocol::config::AdminCommand;
 use mergeledger_types::NodeId;
 
 use crate::cluster::{Cluster, create_genesis, from_millis, from_secs};
@@ -148,4 +149,79 @@ fn block_time_is_right_after_a_recovery_with_two_clocks_that_disagree() {
             check_block_times(&mut cluster, from_secs(1), 0);
         }
     }
+}
+
+/// Returns a cluster of three voters, and the two that are up. The leader is first.
+fn launch_with_one_voter_down() -> (Cluster, [NodeId; 2]) {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    cluster.crash_machine(NodeId((leader.0 + 2) % 3));
+    cluster.run_for(from_secs(11));
+    (cluster, [leader, NodeId((leader.0 + 1) % 3)])
+}
+
+/// clocks-12
+#[test]
+fn block_time_is_right_after_pauses_with_one_voter_down_and_one_wrong_clock() {
+    for offset_micros in [-HOUR_MICROS, HOUR_MICROS] {
+        for wrong_index in [0, 1] {
+            let (mut cluster, nodes) = launch_with_one_voter_down();
+            cluster.get_machine(nodes[wrong_index]).clock_offset_micros = offset_micros;
+            for index in 0..24 {
+                let node = nodes[index % 2];
+                cluster.pause_process(node);
+                cluster.run_for(from_millis([700, 4000, 12_000][index % 3]));
+                cluster.resume_process(node);
+                cluster.wait_for_progress(from_secs(10));
+                cluster.run_for(from_millis(1000 + 17 * index as u64));
+                check_block_times(&mut cluster, from_millis(500), 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn block_time_does_not_follow_small_backward_steps_of_one_clock_while_a_voter_is_down() {
+    for wrong_index in [0, 1] {
+        let (mut cluster, nodes) = launch_with_one_voter_down();
+        for _ in 0..30 {
+            cluster.get_machine(nodes[wrong_index]).clock_offset_micros -= 200_000;
+            cluster.run_for(from_secs(1));
+        }
+        check_block_times(&mut cluster, from_secs(1), 0);
+    }
+}
+
+/// A reference that could only rise would stay ahead, and side with the wrong clock.
+#[test]
+fn corrected_jump_of_all_clocks_does_not_let_one_clock_move_block_time_ahead() {
+    for wrong_index in [1, 2] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+        for (offset_micros, duration) in [(10_000_000, from_secs(1)), (0, from_secs(11))] {
+            for node in cluster.list_nodes() {
+                cluster.get_machine(node).clock_offset_micros = offset_micros;
+            }
+            cluster.run_for(duration);
+        }
+        let leader = cluster.get_leader();
+        cluster.get_machine(NodeId((leader.0 + wrong_index) % 3)).clock_offset_micros = DAY_MICROS;
+        cluster.crash_machine(leader);
+        cluster.wait_for_progress(from_secs(2));
+        check_block_times(&mut cluster, from_secs(15), 0);
+    }
+}
+
+/// reports-3. No process can tell this from a shorter outage, after which the other clock is ahead.
+#[test]
+#[should_panic(expected = "the time of block")]
+fn known_bug_block_time_is_right_after_a_full_restart_with_a_lost_voter_and_a_slow_clock() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.crash_all_machines();
+    cluster.run_for(from_secs(60));
+    cluster.get_machine(NodeId(1)).clock_offset_micros = -30_000_000;
+    [0, 1].into_iter().for_each(|id| cluster.start_process(NodeId(id)));
+    cluster.run_for(from_secs(5));
+    cluster.execute_command(NodeId(0), AdminCommand::DeclareNodeLost(NodeId(2))).unwrap();
+    cluster.wait_for_progress(from_secs(10));
+    check_block_times(&mut cluster, from_secs(1), 0);
 }

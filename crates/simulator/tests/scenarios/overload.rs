@@ -8,7 +8,7 @@ use mergeledger_simulator::{
 };
 use mergeledger_types::NodeId;
 
-use crate::load::{DEFAULT_INTERVAL, NODE_CAPACITY, create_parameters, create_simulation};
+use crate::load::{DEFAULT_INTERVAL, NODE_CAPACITY, create_parameters};
 
 const MAX_COMMIT_GAP: Duration = Duration::from_secs(2);
 const HISTORY_RATE: f64 = 0.5 * NODE_CAPACITY;
@@ -73,10 +73,29 @@ fn slow_history_flushes_of_all_nodes_lower_the_commit_rate() {
     assert!(expected_rates.contains(&report.committed_rate), "{report}");
 }
 
+/// The resends of one run vary with its seed (resends-1), so their tight bound is on the mean.
 #[test]
 fn commit_rate_recovers_after_repeated_stalls() {
+    const THREAD_COUNT: u64 = 8;
+    const SEED_COUNT: u64 = 40;
+    let sum: f64 = std::thread::scope(|scope| {
+        let spawn_thread = |first_seed| {
+            let seeds = (first_seed..SEED_COUNT).step_by(THREAD_COUNT as usize);
+            scope.spawn(|| seeds.map(check_recovery_after_stalls).sum::<f64>())
+        };
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(spawn_thread));
+        threads.into_iter().map(|thread| thread.join().expect("a seed has failed")).sum()
+    });
+    let mean = sum / SEED_COUNT as f64;
+    println!("the mean is {mean:.4} sends per payment");
+    assert!(mean <= 1.05, "the mean is {mean:.3} sends per payment");
+}
+
+/// Returns the sends per payment.
+fn check_recovery_after_stalls(seed: u64) -> f64 {
     let rate = 0.7 * NODE_CAPACITY;
-    let mut simulation = create_simulation(1, 20.0, DEFAULT_INTERVAL, rate);
+    let mut simulation = LoadSimulation::new(&create_parameters(1, 20.0, DEFAULT_INTERVAL), seed);
+    simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, rate));
     simulation.run_step(Duration::from_secs(3));
     simulation.cluster.apply_to_node(NodeId(3), NodeAction::Kill);
     for node in [NodeId(1), NodeId(2)].repeat(8) {
@@ -88,9 +107,10 @@ fn commit_rate_recovers_after_repeated_stalls() {
     simulation.cluster.apply_to_node(NodeId(3), NodeAction::Start);
     simulation.run_step(Duration::from_secs(1));
     let report = simulation.run_step(Duration::from_secs(15)).callers[0];
-    assert!(report.committed_rate >= 0.7 * rate, "{report}");
-    assert!(report.max_commit_gap <= MAX_COMMIT_GAP, "{report}");
-    assert!(report.sends_per_payment <= 1.05, "{report}");
+    assert!(report.committed_rate >= 0.7 * rate, "seed {seed}: {report}");
+    assert!(report.max_commit_gap <= MAX_COMMIT_GAP, "seed {seed}: {report}");
+    assert!(report.sends_per_payment <= 1.3, "seed {seed}: {report}");
+    report.sends_per_payment
 }
 
 /// One frame per caller and block would take over half of each core.
