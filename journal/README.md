@@ -124,6 +124,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [http-2](http-2.md) | Which connections may be closed, and how does a gateway stop? |
 | | [simulator](simulator.md) | How are rare interleavings tested, and which bugs did that find? |
 | | [independent-check-rounds](independent-check-rounds.md) | Do the guarantees hold under faults, by a second checker? |
+| | [isolation-tests](isolation-tests.md) | Does any answer depend on another namespace, or on what a scope cannot read? |
 | | [history-checker](history-checker.md) | How are the guarantees checked from what clients saw? |
 | | [library-assumptions](library-assumptions.md) | Do raft-rs, rustls and Linux behave as the code assumes? |
 | | [fuzzing](fuzzing.md) | What did coverage-guided fuzzing of the decoders find? |
@@ -144,61 +145,36 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Open
 
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
-[clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
-[clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md),
-[clocks-8](bug-clocks-8-period-close-fails-after-lost-blocks.md),
-[clocks-9](bug-clocks-9-import-check-uses-client-clock.md),
-[clocks-12](bug-clocks-12-halts-accumulate-block-time-lag.md),
-[clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
-[heads-7](bug-heads-7-no-handover-with-slow-archive.md),
-[libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
-[libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
-[libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
 [listed-1](bug-listed-1-wrong-search-pays-twice.md),
 [listed-2](bug-listed-2-lost-object-of-deleted-blocks.md),
 [listed-5](bug-listed-5-old-disks-without-a-newer-archive.md),
 [listed-7](bug-listed-7-restore-loses-the-last-outcomes.md),
 [listed-8](bug-listed-8-every-copy-is-corrupt.md),
 [listed-9](bug-listed-9-retry-under-another-id.md),
+[listed-10](bug-listed-10-one-replica-answers-a-read.md),
+[listed-11](bug-listed-11-truncated-last-value.md),
+[listed-17](bug-listed-17-archive-is-not-encrypted.md),
 [listed-26](bug-listed-26-return-of-a-region-exceeds-the-latency.md),
-[memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
-[migration-5](bug-migration-5-node-file-exceeds-credential-size.md),
-[newcomer-1](bug-newcomer-1-renewal-changes-file-owner.md),
-[newcomer-3](bug-newcomer-3-declared-loss-does-not-prevent-halt.md),
-[readers-4](bug-readers-4-import-with-read-ranges-panics.md),
-[readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
-[readers-11](bug-readers-11-hold-row-with-missing-payee-commits.md),
-[readers-12](bug-readers-12-release-breaks-file-order.md),
-[readers-15](bug-readers-15-import-misses-refund-keys-of-0.4.0.md),
-[recovery-2](bug-recovery-2-expiring-hold-causes-empty-cuts.md),
+[onset-2](bug-onset-2-saturated-links-cost-the-leader.md),
 [remainders of 0.5.0](bug-remainders-of-0.5.0.md),
-[reports-11](bug-reports-11-java-client-cannot-refund.md),
-[reports-22](bug-reports-22-renewal-replaces-symbolic-link.md),
+[resends-1](bug-resends-1-resends-after-repeated-stalls.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
-[rules-8](bug-rules-8-valid-capture-contended.md),
-[rules-9](bug-rules-9-removed-limit-keeps-usage.md),
-[rules-11](bug-rules-11-close-account-never-returns.md),
-[scopes-2](bug-scopes-2-expiring-admin-cannot-end-a-halt.md),
-[scopes-3](bug-scopes-3-two-expiries-share-one-id.md),
-[scopes-15](bug-scopes-15-renewed-file-is-never-read-again.md),
 [scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
-[seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
-[seals-5](bug-seals-5-second-restore-reuses-block-numbers.md),
-[snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
-[tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md),
-[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md).
+[tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md).
 
 ### Partly fixed
 
 [capacity-1](bug-capacity-1-gateway-overload-collapses.md),
 [capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
+[clients-12](bug-clients-12-revoked-token-pays-minutes-later.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
+[faults-1](bug-faults-1-first-large-block-faults-in-its-buffers.md),
 [heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
-[heads-5](bug-heads-5-verify-passes-below-reported-block.md),
 [history-1, checkpoint drops deferred](bug-history-1-checkpoint-drops-deferred-actors.md),
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
 [independent-2](bug-independent-2-foreign-history-pays-twice.md),
 [known-1](bug-known-1-outdated-archive-copy-accepted.md),
+[known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-10](bug-known-10-import-reason-spelling-truncation.md),
 [known-16](bug-known-16-failure-during-recovery-halts.md),
 [known-19](bug-known-19-many-clients-collapse.md),
@@ -208,16 +184,19 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
 [listed-3](bug-listed-3-cluster-without-its-archive-ignores-seal.md),
 [listed-4](bug-listed-4-restore-from-a-copy-fences-nothing.md),
+[listed-15](bug-listed-15-two-ids-collide-by-chance.md),
+[memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md),
 [migration-7](bug-migration-7-lagging-replica-halts-upgrade.md),
 [parsers-1](bug-parsers-1-halt-closes-http2-uploads.md),
 [production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-5](bug-readers-5-unconfirmed-import.md),
-[rules-6](bug-rules-6-contested-key-never-resolves.md),
+[reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [runbooks-1](bug-runbooks-1-edited-settlement-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
+[safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md),
 [scale-1](bug-scale-1-region-loss-raises-latency.md),
-[scopes-4](bug-scopes-4-wrong-leg-index.md),
+[scopes-3](bug-scopes-3-two-expiries-share-one-id.md),
 [scopes-10](bug-scopes-10-tenant-redirects-old-refund.md),
 [scopes-11](bug-scopes-11-tenant-blocks-old-refunds.md),
 [scopes-17](bug-scopes-17-refusals-reveal-any-balance.md),
@@ -293,7 +272,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clients-9](bug-clients-9-python-raises-after-commit.md),
 [clients-10](bug-clients-10-refund-repeat-depends-on-leg-order.md),
 [clients-11](bug-clients-11-feed-reports-future-block.md),
-[clients-12](bug-clients-12-revoked-token-pays-minutes-later.md),
 [clients-13](bug-clients-13-resends-collapse-batch-pacer.md),
 [clients-14](bug-clients-14-refund-request-hash-collision.md),
 [clients-15](bug-clients-15-python-truncated-headers-not-retried.md),
@@ -302,12 +280,18 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clients-18](bug-clients-18-close-account-rerun-never-finishes.md),
 [clients-19](bug-clients-19-abandoned-batches-bypass-memory-budget.md),
 [clocks-1](bug-clocks-1-slow-gateway-accepts-expired-token.md),
+[clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md),
 [clocks-3](bug-clocks-3-audit-log-has-leader-clock.md),
 [clocks-4](bug-clocks-4-settlement-inherits-another-callers-denial.md),
 [clocks-5](bug-clocks-5-repeated-settlement-reveals-amount.md),
+[clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md),
 [clocks-7](bug-clocks-7-backup-times-stay-ahead-after-correction.md),
+[clocks-8](bug-clocks-8-period-close-fails-after-lost-blocks.md),
+[clocks-9](bug-clocks-9-import-check-uses-client-clock.md),
 [clocks-10](bug-clocks-10-leader-clock-stops-restore-points.md),
 [clocks-11](bug-clocks-11-new-window-moves-block-time-ahead.md),
+[clocks-12](bug-clocks-12-halts-accumulate-block-time-lag.md),
+[clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
 [connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
 [connectors-2](bug-connectors-2-import-rerun-pays-refused-row.md),
 [connectors-3](bug-connectors-3-import-partial-with-low-role.md),
@@ -368,16 +352,18 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [heads-1](bug-heads-1-leader-change-halts-ledger-in-archive-outage.md),
 [heads-3](bug-heads-3-read-error-deletes-only-id-index.md),
 [heads-4](bug-heads-4-backup-needs-overwrite-permission.md),
+[heads-5](bug-heads-5-verify-passes-below-reported-block.md),
 [heads-6](bug-heads-6-long-blocks-hide-pause-from-new-leader.md),
+[heads-7](bug-heads-7-no-handover-with-slow-archive.md),
 [history-1, status overstates restorable](bug-history-1-status-overstates-restorable-block.md),
 [history-2](bug-history-2-lookup-mixes-two-holds.md),
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
 [independent-3](bug-independent-3-refunds-use-period-caps.md),
+[keys-1](bug-keys-1-stale-attempt-replaces-settlement-id.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
 [known-5](bug-known-5-diverged-after-catch-up-never-stops.md),
-[known-6](bug-known-6-audit-misses-silent-corruption.md),
 [known-7](bug-known-7-retry-before-replay-refunds-twice.md),
 [known-8](bug-known-8-killed-replay-leaves-limits-lifted.md),
 [known-9](bug-known-9-old-index-store-gives-wrong-balance.md),
@@ -407,8 +393,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
 [libraries-1](bug-libraries-1-lookup-returns-another-namespace.md),
+[libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
+[libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
 [libraries-4](bug-libraries-4-idempotency-key-white-space-pays-twice.md),
 [libraries-5](bug-libraries-5-go-error-after-commit.md),
+[libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
 [libraries-7](bug-libraries-7-resend-unknown-refuses-then-commits.md),
 [libraries-8](bug-libraries-8-go-ended-context-is-invalid.md),
 [libraries-9](bug-libraries-9-merged-lookups-share-their-legs.md),
@@ -424,6 +413,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [links-1](bug-links-1-repeat-with-other-files-lifts-freeze.md),
 [links-2](bug-links-2-replay-rejects-skipped-update.md),
 [links-3](bug-links-3-shared-slow-link-carries-copies.md),
+[listed-12](bug-listed-12-copy-during-sqlite-checkpoint.md),
+[listed-13](bug-listed-13-chain-of-sweeps-commits-too-little.md),
+[listed-14](bug-listed-14-memos-print-alike.md),
+[listed-20](bug-listed-20-systemd-unit-misses-renewals.md),
 [losses-1](bug-losses-1-future-loss-declaration-pays-twice.md),
 [losses-2](bug-losses-2-forged-version-stops-all-nodes.md),
 [losses-3](bug-losses-3-lost-mount-becomes-the-archive.md),
@@ -436,6 +429,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [manuals-4](bug-manuals-4-replay-cancels-keyless-creation.md),
 [manuals-5](bug-manuals-5-older-index-stops-at-declared-loss.md),
 [migration-4](bug-migration-4-restore-into-older-deployment-aborts.md),
+[migration-5](bug-migration-5-node-file-exceeds-credential-size.md),
 [migration-6](bug-migration-6-old-refunds-bypass-memory-budget.md),
 [migration-8](bug-migration-8-locked-ledger-starts-with-no-release.md),
 [migration-9](bug-migration-9-local-start-checks-first-min-block-interval.md),
@@ -444,9 +438,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [money-2](bug-money-2-followed-export-waits-after-restore.md),
 [money-3](bug-money-3-keyless-creation-commits-after-cancel.md),
 [money-4](bug-money-4-rows-with-asset-id-dropped-as-titles.md),
+[newcomer-1](bug-newcomer-1-renewal-changes-file-owner.md),
 [newcomer-2](bug-newcomer-2-import-frees-held-funds.md),
+[newcomer-3](bug-newcomer-3-declared-loss-does-not-prevent-halt.md),
 [newcomer-4](bug-newcomer-4-resend-after-restore-pays-order-twice.md),
 [newcomer-5](bug-newcomer-5-repeated-rehearsal-restores-nothing.md),
+[onset-1](bug-onset-1-command-answered-before-its-configuration.md),
 [operator-1](bug-operator-1-declare-lost-unroutable-after-replacement.md),
 [operator-2](bug-operator-2-revoked-token-reads-later-payments.md),
 [operator-3](bug-operator-3-tolerates-ignores-failed-link.md),
@@ -481,17 +478,28 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [readers-1](bug-readers-1-respelled-settlement-key.md),
 [readers-2](bug-readers-2-rows-without-an-amount.md),
 [readers-3](bug-readers-3-namespace-cannot-import-settlements.md),
+[readers-4](bug-readers-4-import-with-read-ranges-panics.md),
 [readers-6](bug-readers-6-import-exits-0-with-unpaid-rows.md),
+[readers-7](bug-readers-7-import-check-ignores-settlement-ranges.md),
 [readers-8](bug-readers-8-memo-after-semicolon-is-formula.md),
 [readers-9](bug-readers-9-split-number-before-last-amount.md),
 [readers-10](bug-readers-10-reversed-statement-period-accepted.md),
+[readers-11](bug-readers-11-hold-row-with-missing-payee-commits.md),
+[readers-12](bug-readers-12-release-breaks-file-order.md),
 [readers-13](bug-readers-13-lookup-of-lost-payment-hangs.md),
 [readers-14](bug-readers-14-abandoned-lookups-leak-memory.md),
+[readers-15](bug-readers-15-import-misses-refund-keys-of-0.4.0.md),
 [record-2](bug-record-2-archived-lookup-fails-other-callers.md),
 [record-3](bug-record-3-archived-feed-stalls-live-feed.md),
 [recovery-1](bug-recovery-1-read-error-at-start-discards-history.md),
+[recovery-2](bug-recovery-2-expiring-hold-causes-empty-cuts.md),
 [recovery-3](bug-recovery-3-unread-log-segment-is-deleted.md),
 [relays-1](bug-relays-1-second-relay-misses-the-cut.md),
+[relays-1](bug-relays-1-long-polls-lock-out-all-payments.md),
+[relays-2](bug-relays-2-slow-reader-blocks-all-lookups.md),
+[relays-3](bug-relays-3-asset-list-delays-all-payments.md),
+[relays-4](bug-relays-4-sliced-batches-collapse-under-library-timeouts.md),
+[relays-5](bug-relays-5-cancelled-lookups-exceed-the-memory-budget.md),
 [replays-1](bug-replays-1-replayed-suspension-has-no-period.md),
 [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md),
 [replays-3](bug-replays-3-advised-repeat-cannot-unlock.md),
@@ -504,13 +512,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [replication-8](bug-replication-8-only-submission-marked-replayed.md),
 [reports-1](bug-reports-1-slow-dns-blocks-all-connections.md),
 [reports-2](bug-reports-2-blocked-log-halts-ledger.md),
-[reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [reports-4](bug-reports-4-ipv6-host-name-unreachable.md),
 [reports-5](bug-reports-5-clickhouse-ttl-gives-wrong-balances.md),
 [reports-7](bug-reports-7-truncated-s3-listing-restores-old-block.md),
 [reports-8](bug-reports-8-http-proxy-receives-archive-unencrypted.md),
+[reports-11](bug-reports-11-java-client-cannot-refund.md),
 [reports-20](bug-reports-20-readyz-rejects-options.md),
 [reports-21](bug-reports-21-small-data-frames-close-connection.md),
+[reports-22](bug-reports-22-renewal-replaces-symbolic-link.md),
 [reports-24](bug-reports-24-http2-window-fails-go-batches.md),
 [reports-25](bug-reports-25-http2-ignores-expect-continue.md),
 [reports-26](bug-reports-26-stopping-gateway-truncates-replies.md),
@@ -540,22 +549,32 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rules-1](bug-rules-1-large-family-halts-ledger.md),
 [rules-2](bug-rules-2-family-lookup-exhausts-memory.md),
 [rules-3](bug-rules-3-count-limit-under-old-rules-ends-ledger.md),
+[rules-6](bug-rules-6-contested-key-never-resolves.md),
 [rules-7](bug-rules-7-refusals-exhaust-all-replicas.md),
+[rules-8](bug-rules-8-valid-capture-contended.md),
+[rules-9](bug-rules-9-removed-limit-keeps-usage.md),
+[rules-11](bug-rules-11-close-account-never-returns.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
-[safety-3](bug-safety-3-restore-loads-foreign-checkpoint.md),
 [safety-10](bug-safety-10-empty-id-list-pays-twice.md),
 [safety-11](bug-safety-11-trial-restore-supersedes-backup.md),
 [safety-12](bug-safety-12-restored-ledger-ignores-lost-min-block.md),
 [scopes-1](bug-scopes-1-scoped-certificate-repeats-old-refund.md),
+[scopes-2](bug-scopes-2-expiring-admin-cannot-end-a-halt.md),
+[scopes-4](bug-scopes-4-wrong-leg-index.md),
 [scopes-5](bug-scopes-5-hidden-leg-of-capture-is-readable.md),
 [scopes-7](bug-scopes-7-scoped-feed-pages-bypass-memory-budget.md),
 [scopes-8](bug-scopes-8-hold-lookups-bypass-memory-budget.md),
 [scopes-9](bug-scopes-9-scoped-feed-scan-delays-payments.md),
 [scopes-12](bug-scopes-12-cancel-of-ledger-id-answers-cancelled.md),
 [scopes-13](bug-scopes-13-cancel-reveals-hidden-outcome.md),
+[scopes-15](bug-scopes-15-renewed-file-is-never-read-again.md),
+[scopes-18](bug-scopes-18-settlement-shows-its-hidden-parent.md),
+[scopes-19](bug-scopes-19-refusal-confirms-a-hidden-account.md),
 [seals-1](bug-seals-1-plain-bootstrap-founds-refused-restore.md),
 [seals-2](bug-seals-2-one-unmounted-node-halts-restart.md),
+[seals-4](bug-seals-4-earlier-block-restored-with-later-time.md),
+[seals-5](bug-seals-5-second-restore-reuses-block-numbers.md),
 [seals-6](bug-seals-6-leader-deletes-tails-of-outdated-copy.md),
 [seals-7](bug-seals-7-restore-of-a-rehearsal-seals-production.md),
 [seals-8](bug-seals-8-verify-accepts-missing-tail-or-point.md),
@@ -565,8 +584,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [seals-12](bug-seals-12-resumed-cluster-commits-after-its-seal.md),
 [senders-2](bug-senders-2-import-accepts-ledger-wide-id.md),
 [senders-3](bug-senders-3-cancel-without-a-body-gets-408.md),
+[sheets-3](bug-sheets-3-typescript-queue-does-not-fail-over.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),
+[snapshots-1](bug-snapshots-1-stale-source-is-asked-again.md),
 [spills-1](bug-spills-1-inherited-lock-misses-later-suspensions.md),
 [spills-2](bug-spills-2-lock-hash-ignores-the-replayed-block.md),
 [spills-3](bug-spills-3-later-feed-has-no-update-order.md),
@@ -598,6 +619,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
 [tally-asset](bug-tally-asset-code-equals-another-id.md),
+[tenants-1](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md),
 [tenants-2](bug-tenants-2-two-holds-share-an-expiry-id.md),
 [tenants-3](bug-tenants-3-settlement-request-reveals-hidden-legs.md),
 [throttle-1](bug-throttle-1-latency-spikes-hold-throughput-down.md),
@@ -618,6 +640,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
 [upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
 [upgrades-1](bug-upgrades-1-halted-ledger-with-two-senders.md),
+[upkeep-1](bug-upkeep-1-slow-s3-stalls-the-backup.md),
 [voters-1](bug-voters-1-full-disks-fence-running-majority.md),
 [voters-2](bug-voters-2-handover-goes-to-stale-leader.md),
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),

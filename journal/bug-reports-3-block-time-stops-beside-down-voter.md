@@ -1,6 +1,6 @@
 # reports-3: Block time stops while one voter is down, if another voter's clock is behind
 
-Status: fixed
+Status: fixed, except after a restart of every voter with one declared lost
 
 **Found by** the tester `reports`, a model acting as a tester. **Promise:** L14.
 

@@ -1,6 +1,6 @@
 # Are the replaced tests as strict?
 
-A fault test keeps its limits, timing, workload and seed. A wrong one is replaced by one as strict. The [newest review](#from-5fbb0534-to-16763ce2) is last.
+A fault test keeps its limits, timing, workload and seed. A wrong one is replaced by one as strict. The [newest review](#after-96e4120c) is last.
 
 A model that wrote none of these changes compared the tests of `29d8d292` with those of `d35f26b5`. The verdicts are model-labelled.
 
@@ -258,8 +258,6 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | Tests | Change | Verdict |
 | --- | --- | --- |
 | `congestion_of_rounds_ends_after_a_burst`, and `..._in_every_seed` | Pass again, identical to those of `14d9c165`. `..._within_a_minute_after_a_burst` is deleted. | Stricter: the same nine seeds, within 16 s instead of 58 s. The margin is about a tenth of the rate, so a change of timing can fail a seed ([ties-1](bug-ties-1-backlog-drains-slowly.md)). |
-| The executor's two models of period usage; `contested_key_is_a_conflict_only_once_it_has_a_record`; the fixture of `deferred_actors.rs` | Under rules 6, the models apply each update by itself (rules-9), and a block refuses an excessive contestant at once (rules-6). The fixture, which imitates 0.5.0, executes under rules 5 (rules-8). | As strict: the former expectations remain for rules 5, except in `hold_usage.rs`, which has only the newest rules. |
-| `chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved`; the check of limits in `execution_equals_the_reference`; the history checker's date of a period | The chain executes under rules 5, and a new test requires no short sweep under rules 6 (listed-13). The two models permit a limit that one block removes and adds (rules-9). | The chain is stricter, and the check of limits as strict. The checker accepts one more date for an account whose block may have removed all its period limits. |
 | `recovery_of_a_restarted_node_does_not_wait_for_the_background_lane`, added in this range | `42685ff0` raised the outage from 12 to 30 s, and the timeout from 10 to 25 s. | A fault test's timing and limit changed, because it passed without the fix. Stricter: the node needs 10 s with the fix, and over 40 s without it. |
 | `reads_of_a_busy_writer_use_spare_slots_and_leave_its_batches_whole` | With four slots, a read takes 20 to 28 ms instead of at least 45 ms, because reads now have frames between slots. New cases have two slots and one. | Stricter: it gains an upper bound. The counts of batch frames are unchanged. |
 | The load model's CPU weights | `Recovery` has the weight of niceness 0 instead of 5. | It follows the server. Every simulated recovery under load gets more CPU time, with unchanged bounds. |
@@ -272,15 +270,37 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `second_check_needs_only_a_config_read_after_a_slow_fetch` | The read runs in a shared task. | As strict: a failure confirms nothing, and the next check recovers at once. It also requires a confirmation to expire. |
 | The executor's `Row`, and the unit tests of an abandoned write, a block's order and invalid times | Also check skipped rounds, a second permit, the export and a date with a time zone. | Stricter. |
 | The unit tests of batches, pages, credits, JSON and retained blocks, the HTTP/2 harness and fuzz target, fake ledgers, and the wire samples | New signatures, fields and variants. `agrees_with_serde_json` moved. | As strict. No existing sample changed. The HTTP/2 tests keep the window of 1 MiB, while the server has 16 MiB. |
-| The system tests of libraries-2, libraries-3 and rules-11 | No longer expected failures. libraries-3 has four times both timeouts, and rules-11 also a payout account with a ceiling. | As strict: the former TypeScript library still fails. With the former timeouts, the fixed one needed 4 to 5 of its 6 s of CPU time. |
-| `test_partial_refund_of_a_generated_java_client_commits` | Replaced by a check of the OpenAPI document. | The fix changes what the client sends, so the old body still gets 400. The new test covers every schema. |
-| `known_bug_export_has_the_ledger_index_of_each_visible_leg`; `account_filter_omits_the_legs_of_other_accounts` | The first is an ordinary test, also of CSV and `--account`. The second expects the leg's index. | Stricter. |
-| `test_import_plan.py`; `any_order_within_stages_gives_the_outcomes_of_file_order` | No longer expected failures. Those of readers-4 require exit code 0, and that of readers-15 also a conflict. The property test adds 1,500 cases with unreadable accounts. | Stricter. |
-| `known_bug_row_with_an_edited_parent_is_found_without_its_results_file` | Renames the file, because `--results /dev/null` no longer hides the edit. | As strict. The former trigger is an ordinary test. |
+
+## After `96e4120c`
+
+A model that did not write these changes checked them through `c82b373d`, and ran nothing. The verdicts are model-labelled, and the figures are the authors'.
+It read every hunk that changes an existing test, harness, checker, simulator model or fixture.
+
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's `commit_rate_recovers_after_repeated_stalls` | Runs seeds 0 to 39 instead of seed 0. Each must meet the unchanged bounds on the rate and the gap, and 1.3 sends per payment. The bound of 1.05 applies to their mean. | **Weaker: a fault test's limit changed after it failed,** at 1.147 with the fix of clocks-12. 4 of 32 seeds exceeded 1.05 before that fix, and 7 with it ([resends-1](bug-resends-1-resends-after-repeated-stalls.md)). Stricter for the rate and the gap. |
+| The three expected failures of [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md) | Replaced by one with three new nodes, the same bound of 25%, and a pause of each node; and by an ordinary test of the cache's factor. | **Weaker: the workload changed, and the bug is open.** After the partial fix, two were at their threshold (1,300 MiB against 1,297), and the third depended on luck in eight clusters. Growth without pauses, twelve nodes, and the bound of 5% from the start of an overload have no expected failure now. |
+| The two `quorum_config_*` tests, `revocation_of_a_token_waits_for_a_majority_of_the_voters`, and the four unit tests of `token_lease.rs` | Replaced by two `confirmed_config_*` tests, because every lease now starts before a barrier (feeds-5). | Stricter about an outdated majority, and most of the tested code is deleted. **Weaker:** no unit test checks that a lease starts before its request, or that a confirmation expires. |
+| The history checker's date of a period | Accepts one more date for an account whose block may have removed all its period limits (rules-9). | **Weaker** by that date, also under rules 5. The executor's models check the exact usage. |
+| `batch_that_waits_for_another_is_dropped_with_its_connection` | Unchanged, but a batch that waits for 2 s now gets 429 (relays-4). | **Weaker:** its abandoned batch would wait about 4 s, so the test probably passes without the fix of frames-1. |
+| `test_typescript_call_fails_over_while_it_waits_for_a_connection` | No longer an expected failure of libraries-3, with timeouts of 24 s and 4 s instead of 6 s and 1 s. A second test has a gateway that accepts connections. | **A fault test's timing changed,** so it permits a slower library. The ratio is the same, and the former library still fails. With the former timeouts, the fixed one needed 4 to 5 of its 6 s of CPU time. |
+| `test_partial_refund_of_a_generated_java_client_commits` | The expected failure is replaced by a check of the OpenAPI document (reports-11). | **Weaker:** it sends no request, and the former body with `"legs": []` still gets 400, so a client must be generated again. It covers every schema. |
+| `known_bug_row_with_an_edited_parent_is_found_without_its_results_file` | Renames the file, because `--results /dev/null` no longer hides the edit. | A narrower trigger, as the bug is. The former one is an ordinary test. |
+
+### As strict, or stricter
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| The system tests of clocks-2, -6, -8, -9 and -12, heads-7, libraries-2, migration-5, newcomer-1 and -3, readers-7, -11 and -12, recovery-2, reports-22, rules-8 and -9, scopes-15 and seals-5 | No longer expected failures. That of clocks-12 now runs all of its 24 pauses, and declares 120 s instead of 30. | Stricter, with the same faults and limits. |
+| The tests of clocks-13, libraries-6, listed-16, readers-4 and -15, scopes-2, -3 and -4, seals-4, snapshots-1 and tenants-1 | No longer expected failures, and each has further assertions, cases or seeds. That of clocks-13 no longer accepts an exit. | Stricter. The remainders of listed-16 and scopes-3 have new expected failures. |
+| The system test of rules-11 | No longer an expected failure. It waits 30 s instead of 8 for two calls, and requires their exact results and balances. | Stricter: the bug was an endless loop. |
+| `test_closing_leaves_held_money_to_the_merchant` | Injects its hold before the `Sweep`, because the recipe no longer calls `sweep_account`. | As strict, with the same assertions. |
+| The executor's three models of period usage; `contested_key_is_a_conflict_only_once_it_has_a_record`; the fixture of `deferred_actors.rs` | Under rules 6, the models apply each update by itself (rules-9), and a block refuses an excessive contestant at once (rules-6). The fixture, which imitates 0.5.0, executes under rules 5 (rules-8). | As strict: the former expectations remain for rules 5, except in `hold_usage.rs`, which has only the newest rules. |
+| `chain_of_sweeps_commits_at_the_pass_limit_with_the_amounts_that_it_has_moved`; the reference model of sweeps | The chain executes under rules 5, and a new test requires no short sweep under rules 6. The model has the serial pass (listed-13). | Stricter. |
+| `any_order_within_stages_gives_the_outcomes_of_file_order` | 4,500 cases instead of 3,000. A third have unreadable accounts, and only those may have uncertain predictions. | Stricter. |
 | `every_command_needs_exactly_its_actions_and_ranges` | An import no longer needs its accounts in the read ranges (readers-4). | As strict: the test now requires its success without them. |
-| The tests of newcomer-1 and -3, reports-22, scopes-2 and -15, migration-5, clocks-2 and -13, heads-7 and snapshots-1 | No longer expected failures. That of clocks-13 no longer accepts an exit, and that of snapshots-1 has four seeds. | Stricter, with the same faults and limits. |
-| The two `quorum_config_*` tests, `revocation_of_a_token_waits_for_a_majority_of_the_voters`, and the four unit tests of `token_lease.rs` | Replaced by two `confirmed_config_*` tests, because every lease now starts before a barrier (feeds-5). | Stricter about an outdated majority. The other five tested deleted code. No unit test checks any longer that a lease starts before its request. |
-| The three expected failures of memory-1 | Replaced by one with a new cluster, the same bound of 25%, and a pause of each node; and by an ordinary test of the cache's factor. | After the fix, two were at their threshold (1,300 MiB against 1,297), and the third depended on luck in eight clusters. The bound of 5% from the start of an overload has no test now. |
-| `test_closing_leaves_held_money_to_the_merchant`; the test of libraries-6 | The first injects its hold before the `Sweep`, because the recipe no longer calls `sweep_account`. The second is no longer an expected failure, and adds a refund. | As strict; stricter. |
-| The system tests of clocks-6, -8 and -12, seals-4 and -5, and recovery-2 | No longer expected failures. That of seals-4 also checks the assets. That of clocks-12 now runs all of its 24 pauses, and declares 120 s instead of 30. | Stricter, with the same faults. |
-| The simulator's `commit_rate_recovers_after_repeated_stalls` | Runs seeds 0 to 39 instead of seed 0. Each must meet the unchanged bounds on the rate and the gap, and 1.3 sends per payment. The bound of 1.05 applies to their mean. | **Weaker for the resends of one run**, and stricter otherwise. It failed after the fix of clocks-12, and 4 of 32 seeds failed before it ([resends-1](bug-resends-1-resends-after-repeated-stalls.md)). Not yet checked by another model. |
+| `account_filter_omits_the_legs_of_other_accounts`; the conformance tests' `normalize_value` | The first expects the leg's index. The second ignores the new field `leg_indices`, which a new test checks. | As strict. |
+| The unit tests of the page budget, the connection table, the planner and `durable_file`; harnesses, fake ledgers and the simulator's restore | New signatures and fields. `durable_file` moved to another crate. | As strict. |
+| The samples of wire protocol 6 | New fields in two answers and four sequencer messages. | That protocol is not released. No sample of a released format changed. |
