@@ -233,7 +233,8 @@ async fn resolve_collisions<R: Record>(
         });
     let candidates = Vec::from_iter(candidates);
     let pairs = candidates.iter().map(|(_, pair)| *pair).collect();
-    let mut records = find_settlements(client, pairs, Consistency::AtLeast(state.block)).await?;
+    let mut records =
+        find_settlements(client, pairs, Consistency::AtLeast(state.block)).await?.records;
     // A collision with an earlier record is a conflict.
     let first_block = client.get_cached_config().find_protocol_6_block();
     for (stored, pair) in candidates {

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{OperationId, quote_text, unescape_formula};
 use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
-use super::key_lookup::find_settlements;
+use super::key_lookup::{SettlementLookup, find_settlements, has_hidden_ids};
 use super::results::{list_results_paths, open_results};
 use super::settlement_log::{LogRow, read_log};
 use super::{Entry, ImportOptions, Record};
@@ -109,7 +109,8 @@ pub(super) async fn check_settlement_logs<R: Record>(
 async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkError> {
     let parse_pair = |row: &LogRow| row.parent.parse().ok().zip(derive_ledger_key(client, &row.id));
     let pairs = rows.iter().filter_map(parse_pair).collect();
-    let records = find_settlements(client, pairs, Consistency::Current).await?;
+    let SettlementLookup { records, complete_parents } =
+        find_settlements(client, pairs, Consistency::Current).await?;
     for row in &rows {
         let stored = parse_pair(row).and_then(|pair| records.get(&pair));
         if stored.is_none() && row.is_pending {
@@ -120,6 +121,12 @@ async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkEr
                 quote_text(&row.id)
             );
             return Err(BulkError::Malformed { line: row.line, message });
+        }
+        if stored.is_none()
+            && has_hidden_ids(client.get_scope())
+            && parse_pair(row).is_some_and(|pair| !complete_parents.contains(&pair.0))
+        {
+            return Err(create_hidden_record_error(row.line, &row.id));
         }
         if let Some(stored) = stored
             && let Body::Settlement(settlement) = &stored.operation.body
@@ -141,12 +148,23 @@ fn create_edit_error(line: u64, id: &str, settlement: &Settlement) -> BulkError 
     BulkError::Malformed { line, message }
 }
 
+fn create_hidden_record_error(line: u64, id: &str) -> BulkError {
+    let message = format!(
+        "an earlier run may have applied the id {} from this line, and the profile's read ranges \
+         can hide that record; use a profile that can read all accounts, or give a new payment \
+         another id",
+        quote_text(id)
+    );
+    BulkError::Malformed { line, message }
+}
+
 /// Covers the runs of release 0.5.0, which wrote no settlement log.
 ///
 /// Fails if a results file lists one of the sorted `new_keys` with a block in which a settlement has committed
 /// under that key. The rows of `new_keys` had no outcome at `last_block`.
 ///
 /// Only the ledger's block is evidence, because the results file may be that of another ledger.
+/// If the scope can hide a record of that block, a listed commit without a record fails too.
 pub(super) async fn check_previous_results<R: Record>(
     client: &Client,
     options: &ImportOptions,
@@ -164,10 +182,9 @@ pub(super) async fn check_previous_results<R: Record>(
                 && contains_key::<R>(new_keys, id)
                 && let Some(key) = derive_ledger_key(client, id)
             {
-                candidates
-                    .entry(BlockNumber(block))
-                    .or_default()
-                    .insert(key, (line, id.to_owned()));
+                let is_refused = row.get_text(3) == Some("refused");
+                let candidate = Candidate { line, id: id.to_owned(), is_refused };
+                candidates.entry(BlockNumber(block)).or_default().insert(key, candidate);
                 candidate_count += 1;
                 if candidate_count % MAX_CANDIDATE_COUNT == 0 {
                     check_blocks(client, std::mem::take(&mut candidates)).await?;
@@ -179,21 +196,37 @@ pub(super) async fn check_previous_results<R: Record>(
     Ok(())
 }
 
-/// By block and ledger-wide key: the row's line in the earlier run, and its `id`.
-type Candidates = BTreeMap<BlockNumber, HashMap<PaymentId, (u64, String)>>;
+/// A row of a results file.
+struct Candidate {
+    line: u64,
+    id: String,
+    is_refused: bool,
+}
+
+/// By block and ledger-wide key.
+type Candidates = BTreeMap<BlockNumber, HashMap<PaymentId, Candidate>>;
 
 async fn check_blocks(client: &Client, candidates: Candidates) -> Result<(), BulkError> {
     for (block, rows) in candidates {
+        let mut readable_keys = HashSet::default();
         let mut feed = client.export_payments(block, Some(block));
         while let Some(blocks) = feed.next_blocks().await? {
             for record in blocks.iter().flat_map(|decided| decided.iter_records()) {
-                if let Some(settlement) = record.body.get_settlement()
-                    && let Some((line, id)) = rows.get(&settlement.key)
-                    && record.refusal.is_none()
-                {
-                    return Err(create_edit_error(*line, id, settlement));
+                let settlement = record.body.get_settlement();
+                let key = settlement.map_or(record.id, |it| it.key);
+                let Some(row) = rows.get(&key) else { continue };
+                if let Some(settlement) = settlement.filter(|_| record.refusal.is_none()) {
+                    return Err(create_edit_error(row.line, &row.id, settlement));
                 }
+                readable_keys.insert(key);
             }
+        }
+        let missing_rows =
+            rows.iter().filter(|(key, row)| !row.is_refused && !readable_keys.contains(*key));
+        if has_hidden_ids(client.get_scope())
+            && let Some((_, row)) = missing_rows.min_by_key(|(_, row)| row.line)
+        {
+            return Err(create_hidden_record_error(row.line, &row.id));
         }
     }
     Ok(())

@@ -206,6 +206,13 @@ impl<R: Record> InputFile<R> {
             let message = denial.to_string();
             entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
         }
+        if entry.get_payment().is_some_and(|it| it.is_hidden_from(&self.scope)) {
+            self.record_forbidden_row();
+            let message = "all its accounts are outside the credential's ranges for reads, so the \
+                           import cannot detect a duplicate in the namespace global; use a profile \
+                           that can read one of them";
+            entry.record = Err(RowError::new(entry.lines[0], FieldError::new("row", message)));
+        }
         // A settlement's `id` is its key, which no lookup resolves.
         if entry.get_payment().is_some_and(|it| it.get_settlement().is_none())
             && let Err(message) = OperationId::check_own_id(&entry.id, &self.scope.namespace)

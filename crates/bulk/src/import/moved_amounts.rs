@@ -40,9 +40,8 @@ pub(super) async fn set_committed_amounts<R: Record>(
     // further legs. The rows have their outcomes, so a failed lookup must not fail the import.
     let refunds = client.find_payments(&refund_ids, Consistency::Session).await.unwrap_or_default();
     for (entry, refund) in refund_entries.into_iter().zip(refunds) {
-        // Another parent or key can occupy the derived ID.
         let refund = refund.filter(|stored| {
-            entry.get_payment().is_some_and(|it| it.has_same_content(&stored.operation.body))
+            entry.get_payment().is_some_and(|it| it.is_repeat_of(stored, client.get_scope()))
         });
         if let Some(legs) = refund.and_then(|stored| stored.actual_legs) {
             entry.moved_amounts = list_moved_amounts(&legs);

@@ -15,6 +15,7 @@ use mergeledger_types::{
 use smallvec::smallvec;
 
 use super::accounts::parse_boolean;
+use super::key_lookup::has_hidden_ids;
 use super::planner::{self, Planner, Prediction};
 use super::{InputFile, Record, Stage, Totals};
 use crate::rows::{InputRow, parse_payment_id};
@@ -144,19 +145,9 @@ impl PaymentRecord {
         self.get_settlement().map_or(key, |it| it.parent.derive_settlement_id(key))
     }
 
-    /// Returns whether `body` is this row's request, except for the key of a settlement.
-    pub fn has_same_content(&self, body: &Body) -> bool {
-        match (self.get_settlement(), body) {
-            (Some(own), Body::Settlement(other)) => {
-                let body = Body::Settlement(Settlement { key: own.key, ..*other.clone() }.into());
-                BodyView::from(&body).is_same_request((&self.0.body).into())
-            }
-            _ => self.0.body == *body,
-        }
-    }
-
-    /// A scope can hide a part of the stored request, so the row's request passes the same filter.
-    fn is_repeat_of(&self, stored: &StoredOperation, planner: &Planner) -> bool {
+    /// Returns whether `stored` has this row's request, except for the key of a settlement.
+    /// `scope` can hide a part of the stored request, so the row's request passes the same filter.
+    pub fn has_same_content(&self, stored: &StoredOperation, scope: &Scope) -> bool {
         let is_stored_request = |body: &Body| stored.to_view().body.is_same_request(body.into());
         if is_stored_request(&self.0.body) {
             return true;
@@ -164,18 +155,33 @@ impl PaymentRecord {
         let mut record = StoredOperation { hidden_leg_mask: 0, ..stored.clone() };
         match (&mut record.operation.body, &self.0.body) {
             (Body::Settlement(settlement), Body::Settlement(own)) => {
-                let parent_state = settlement.parent_state.take();
-                **settlement = Settlement { parent_state, ..*own.clone() };
+                let (key, parent_state) = (settlement.key, settlement.parent_state.take());
+                **settlement = Settlement { key, parent_state, ..*own.clone() };
             }
             (body @ Body::Transfer { .. }, own @ Body::Transfer { .. }) => *body = own.clone(),
             _ => return false,
         }
-        planner.filter_record(record).is_some_and(|it| is_stored_request(&it.operation.body))
+        is_stored_request(&record.operation.body)
+            || scope.filter_record(record).is_some_and(|it| is_stored_request(&it.operation.body))
+    }
+
+    /// Another parent or key can occupy the derived ID of a settlement.
+    pub fn is_repeat_of(&self, stored: &StoredOperation, scope: &Scope) -> bool {
+        !BodyView::from(&self.0.body).collides_with(stored.to_view().body)
+            && self.has_same_content(stored, scope)
+    }
+
+    /// Returns whether `scope` would hide the row's commit, and so also one under another spelling of
+    /// its `id`. The planner checks settlements, because their accounts depend on the parent.
+    pub fn is_hidden_from(&self, scope: &Scope) -> bool {
+        has_hidden_ids(scope)
+            && self.get_settlement().is_none()
+            && !self.iter_accounts().any(|id| scope.can_read_account(id))
     }
 
     /// A settlement's request has no asset, so only its legs show that the row's `asset` is wrong.
     fn predict_stored_outcome(&self, stored: &StoredOperation, planner: &Planner) -> Prediction {
-        let is_repeat = self.is_repeat_of(stored, planner);
+        let is_repeat = self.is_repeat_of(stored, planner.get_scope());
         let mut prediction = Prediction::from_stored(stored.outcome, is_repeat);
         if self.get_settlement().is_some() {
             let legs = stored.actual_legs.as_deref().unwrap_or_default();

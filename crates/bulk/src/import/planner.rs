@@ -332,9 +332,8 @@ impl Planner {
         self.can_read_all || self.scope.can_read_account(account)
     }
 
-    /// Returns the record that the credential would read if `stored` were in the ledger.
-    pub fn filter_record(&self, stored: StoredOperation) -> Option<StoredOperation> {
-        self.scope.filter_record(stored)
+    pub fn get_scope(&self) -> &Scope {
+        &self.scope
     }
 
     /// Returns whether a row of this window names an account whose limits are unknown.

@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 use foldhash::{HashSet, quality::FixedState};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{MAX_ID_BYTES, OperationId, quote_text, unescape_formula};
-use mergeledger_types::{PaymentId, StoredOperation};
+use mergeledger_types::PaymentId;
 
 use super::results::{list_results_paths, open_results};
 use super::spill_map::SpillMap;
@@ -186,9 +186,11 @@ impl SpellingSearch<'_> {
             }
             let operations = self.client.find_payments(&ids, Consistency::Session).await?;
             for ((entry, payment, paid_id), stored) in candidates.into_iter().zip(operations) {
-                let Some(StoredOperation { operation, outcome, .. }) = stored else { continue };
+                let Some(stored) = stored else { continue };
                 self.stored_widths.insert(paid_id.len());
-                if outcome.get_refusal().is_none() && payment.has_same_content(&operation.body) {
+                if stored.outcome.get_refusal().is_none()
+                    && payment.has_same_content(&stored, self.client.get_scope())
+                {
                     let (line, id) = (entry.lines[0], entry.id.clone());
                     self.respellings.push(Respelling { line, id, paid_id });
                 }

@@ -52,7 +52,7 @@ pub(super) fn list_results_paths(options: &ImportOptions) -> Vec<PathBuf> {
     other_path.into_iter().chain([default_path]).collect()
 }
 
-/// Returns `None` unless `path` is a regular file with results. Its first columns are `id`, `line` and `block`.
+/// Returns `None` unless `path` is a regular file with results. Its first columns are `id`, `line`, `block` and `status`.
 pub(super) fn open_results(path: &Path) -> Option<RowReader> {
     let columns = Columns {
         names: &["id", "line", "block", "status", "replayed", "reason", "account", "message"],

@@ -9,6 +9,7 @@ use mergeledger_types::{
 use super::uncertainty::{Dependencies, Uncertainty};
 use super::{CREDIT, DEBIT, MinStages, Planner, Prediction};
 use crate::BulkError;
+use crate::import::key_lookup::has_hidden_ids;
 
 pub(super) struct ParentPlan {
     /// In file order. `None` if the payment cannot be settled.
@@ -155,10 +156,17 @@ impl Planner {
             Some(Some(index)) if !is_hidden(index) => {}
             _ => return Err(RefusalReason::AccountNotPermitted),
         }
-        match self.scope.has_ranges() {
+        let legs = match self.scope.has_ranges() {
             true => self.scope.plan_settlement(state, settlement, self.time_micros),
             false => state.plan_settlement(settlement, self.time_micros),
+        }?;
+        // If the scope hides this commit, it also hides one under another spelling of the key.
+        let payee = state.hold.and_then(|hold| hold.to);
+        let mut accounts = legs.iter().flat_map(|leg| [leg.from, leg.to]).chain(payee);
+        if has_hidden_ids(&self.scope) && !accounts.any(|id| self.can_read_account(id)) {
+            return Err(RefusalReason::AccountNotPermitted);
         }
+        Ok(legs)
     }
 
     /// Checks the row's `asset` and payee without the legs that it would move.

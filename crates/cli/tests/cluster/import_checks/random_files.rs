@@ -273,6 +273,13 @@ async fn submit_row(client: &Client, row: &Row) -> Status {
     {
         return Status::Invalid;
     }
+    // Every other kind debits an account that the profile of `global` can read.
+    if let Body::Mint(change) = &row.operation.body
+        && scope.namespace.is_global()
+        && !scope.can_read_account(change.account)
+    {
+        return Status::Forbidden;
+    }
     let refusal = match client.submit(row.operation.clone()).await {
         SubmitResult::Decided { outcome, .. } => outcome.get_refusal(),
         SubmitResult::Forbidden(_) => return Status::Forbidden,

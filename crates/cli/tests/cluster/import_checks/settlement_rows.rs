@@ -104,6 +104,66 @@ fn edited_row_is_not_applied_again_after_results_without_its_block() {
     assert_eq!(cluster.export_balances()[&2], 2000 - 3 * 40);
 }
 
+const RESTRICTED_PROFILE: &str = "--profile payroll.toml";
+
+/// [`RESTRICTED_PROFILE`] is in the namespace `global`, and can read only account 1 of the accounts 1 to 4.
+fn start_with_read_ranges() -> TestCluster {
+    let cluster = start_with_parents();
+    cluster.import_accounts([(3, 1000), (4, 0)]);
+    cluster.run_json(
+        "certificate issue --name payroll --role pay --namespace global \
+         --debit-accounts 1-4 --read-accounts 1",
+    );
+    cluster
+}
+
+/// sheets-1.
+#[test]
+fn row_whose_commit_would_be_unreadable_stops_the_import() {
+    let cluster = start_with_read_ranges();
+    let balances = cluster.export_balances();
+    for row in ["21,transfer,3,4,40,XTS,", "22,capture,,4,40,XTS,order-1"] {
+        let options = format!("{RESTRICTED_PROFILE} --skip-invalid --allow-refusals");
+        let text = import_rows(&cluster, row, &options, 1);
+        assert!(text.contains("outside the credential's ranges"), "{text}");
+    }
+    assert_eq!(cluster.export_balances(), balances);
+}
+
+/// sheets-1.
+#[test]
+fn respelled_payment_with_an_unreadable_leg_is_not_applied_again() {
+    let cluster = start_with_read_ranges();
+    let format_rows = |id| format!("{id},transfer,1,2,35,XTS,\n{id},transfer,3,4,5,XTS,");
+    import_rows(&cluster, &format_rows("0032"), RESTRICTED_PROFILE, 0);
+    let text = import_rows(&cluster, &format_rows("32"), RESTRICTED_PROFILE, 1);
+    assert!(text.contains("was already paid under the id \"0032\""), "{text}");
+}
+
+/// sheets-1.
+#[test]
+fn edited_row_whose_original_is_unreadable_is_not_applied_again() {
+    let cluster = start_with_read_ranges();
+    cluster.run_json("pay --id order-3 --from 3 --to 4 --amount 100");
+    // Only the results list `a`, and only the settlement log lists `b` and `c`.
+    for (id, fields, options) in [
+        ("a", "transfer,3,4,40,XTS,", ""),
+        ("b", "refund,,,40,XTS,order-3", "--results /dev/null"),
+        ("c", "capture,,4,40,XTS,order-2", "--results /dev/null"),
+    ] {
+        import_rows(&cluster, &format!("{id},{fields}"), options, 0);
+        let edited_row = format!("{id},refund,,,40,XTS,order-1");
+        let text = import_rows(&cluster, &edited_row, RESTRICTED_PROFILE, 1);
+        assert!(text.contains("read ranges can hide that record"), "{text}");
+    }
+    // A readable payment can be the key of its own refund, and an unstored refusal can be corrected.
+    import_rows(&cluster, "d,transfer,1,2,40,XTS,", RESTRICTED_PROFILE, 0);
+    import_rows(&cluster, "d,refund,,,40,XTS,d", RESTRICTED_PROFILE, 0);
+    let options = format!("{RESTRICTED_PROFILE} --allow-refusals");
+    import_rows(&cluster, "e,refund,,,40,XTS,d", &options, 3);
+    import_rows(&cluster, "e,refund,,,40,XTS,order-1", RESTRICTED_PROFILE, 0);
+}
+
 /// senders-2.
 #[test]
 fn ledger_wide_id_is_invalid_as_the_id_of_a_namespaces_row() {
