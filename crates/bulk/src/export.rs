@@ -201,8 +201,21 @@ pub fn parse_payment_row(line: &[u8]) -> Option<(Format, BlockNumber)> {
     Some((Format::Csv, block.parse().ok()?))
 }
 
+/// Returns the `id` of a `line` for which [`parse_payment_row`] has a result.
+pub fn parse_payment_row_id(line: &[u8]) -> Option<&[u8]> {
+    #[derive(Deserialize)]
+    struct IdField<'a> {
+        id: &'a str,
+    }
+    match serde_json::from_slice(line) {
+        Ok(IdField { id }) => Some(id.as_bytes()),
+        Err(_) => line.split(|&byte| byte == b',').next(),
+    }
+}
+
 /// Ignores what earlier releases did not print in `right`: the field `lineage`, the indices of legs, and
-/// empty added columns. They also printed the `amount` of the first visible leg. It compares headers too.
+/// empty added columns. They also printed the `amount` of the first visible leg, and fewer escape
+/// characters in a CSV row's `memo` and `actor`. It compares headers too.
 pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
     let parse_fields = |line| {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line).ok()?;
@@ -212,8 +225,12 @@ pub fn is_same_payment_row(left: &[u8], right: &[u8]) -> bool {
         legs.filter_map(|leg| leg.as_object_mut()).for_each(|leg| _ = leg.remove("leg"));
         Some(fields)
     };
+    fn iter_unescaped_bytes(row: &[u8]) -> impl Iterator<Item = &u8> {
+        row.iter().filter(|byte| !matches!(byte, b'\\' | b'\''))
+    }
     let is_same_csv_row = |row: &[u8]| {
-        [Some(row), row.strip_suffix(b",,,,,,")].contains(&Some(right.trim_ascii_end()))
+        let mut variants = [Some(row), row.strip_suffix(b",,,,,,")].into_iter().flatten();
+        variants.any(|it| iter_unescaped_bytes(it).eq(iter_unescaped_bytes(right.trim_ascii_end())))
     };
     let last_comma_index = left.iter().rposition(|&byte| byte == b',');
     left == right

@@ -3,12 +3,14 @@
 //! No sync has confirmed the bytes after the cursor's block. After a failed sync, Linux keeps such
 //! bytes readable and never writes them, so they count only once they have been written again.
 
+use std::cell::LazyCell;
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::{fd::AsFd, unix::fs::FileExt, unix::fs::MetadataExt};
 
-use mergeledger_bulk::export::{is_same_payment_row, parse_payment_row};
+use mergeledger_bulk::export::{is_same_payment_row, parse_payment_row, parse_payment_row_id};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl, fstat};
 
 /// No row of an export is longer.
@@ -133,6 +135,7 @@ impl ExportOutput {
 
     /// Returns the suffix of `rows` that the lines in `range` lack, and advances `range` past the rest.
     /// Other lines, such as messages from stderr, may lie between the rows.
+    /// Fails if `range` lacks one of `rows` but has a later operation, which the suffix would repeat.
     pub fn skip_printed_rows<'a>(
         &self,
         range: &mut Range<u64>,
@@ -142,8 +145,11 @@ impl ExportOutput {
         reader.seek(SeekFrom::Start(range.start))?;
         let (mut lines, mut line) =
             (BufReader::new(reader.take(range.end - range.start)), Vec::new());
-        let get_format = |row| parse_payment_row(row).map(|(format, _)| format);
+        let get_format = |row: &[u8]| parse_payment_row(row).map(|(format, _)| format);
         let format = rows.split_inclusive(|&byte| byte == b'\n').next().and_then(get_format);
+        let all_rows = rows.split_inclusive(|&byte| byte == b'\n');
+        let row_ids =
+            LazyCell::new(|| all_rows.filter_map(parse_payment_row_id).collect::<HashSet<_>>());
         while !rows.is_empty() && !range.is_empty() {
             line.clear();
             range.start += lines.read_until(b'\n', &mut line)? as u64;
@@ -153,12 +159,21 @@ impl ExportOutput {
             let row = rows.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
             if is_same_payment_row(row, &line) {
                 rows = &rows[row.len()..];
-            } else if parse_payment_row(&line)
-                .zip(format)
-                .is_some_and(|(row, format)| row.0 != format)
-            {
-                let message = "the output has rows after the cursor's block in another --format";
-                return Err(io::Error::other(message));
+            } else if let Some((line_format, format)) = get_format(&line).zip(format) {
+                if line_format != format {
+                    let message =
+                        "the output has rows after the cursor's block in another --format";
+                    return Err(io::Error::other(message));
+                }
+                let line_id = parse_payment_row_id(&line);
+                if line_id != parse_payment_row_id(row)
+                    && line_id.is_some_and(|id| row_ids.contains(id))
+                {
+                    return Err(io::Error::other(
+                        "the output's rows after the cursor's block differ from the ledger's; \
+                         remove those rows, so that none repeats",
+                    ));
+                }
             }
         }
         Ok(rows)

@@ -91,6 +91,31 @@ fn resumed_export_finds_its_rows_after_a_message_a_rotation_or_a_lost_write() {
     assert!(append_to_feed(&cluster, "--json", 1).contains("in another --format"));
 }
 
+/// sheets-2.
+#[test]
+fn resumed_export_accepts_the_escapes_of_0_5_0_and_fails_at_another_difference() {
+    let cluster = start_cluster();
+    append_to_feed(&cluster, "", 0);
+    let cursor = cluster.read_file("cursor");
+    let rows = "a,1,2,124,1,CORP\\nadia\nb,1,2,125,1,'=1\nc,1,2,126,1,\n";
+    for row in rows.lines() {
+        cluster.write_file("p.csv", format!("id,from,to,amount,asset,memo\n{row}\n"));
+        let amount = row.split(',').nth(3).unwrap();
+        cluster.run_json(&format!("import payments p.csv --expected-total {amount}"));
+    }
+    let complete = cluster.run_text("export payments", 0);
+    assert!(complete.contains(r"CORP\\nadia") && complete.contains("''=1"), "{complete}");
+    for (output, exit_code) in [
+        (complete.replace(r"\\", r"\").replace("''", "'"), 0),
+        (complete.replace(",124,", ",123,"), 1),
+    ] {
+        cluster.write_file("cursor", &cursor);
+        cluster.write_file("feed", &output);
+        append_to_feed(&cluster, "", exit_code);
+        assert_eq!(cluster.read_file("feed"), output);
+    }
+}
+
 #[test]
 fn resumed_export_writes_unconfirmed_rows_again() {
     let cluster = start_cluster();
