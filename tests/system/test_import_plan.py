@@ -84,6 +84,37 @@ def test_unreadable_payee_is_not_reported_as_missing():
     check_promise(output.startswith("exit code 0"), output)
 
 
+def import_edited_refund(make_read_only):
+    """Returns the refunded amount, after runs for two parents with one `--results` path each."""
+    cluster = start_small_ledger({7: 1000, 8: 0})
+    cluster.commit_operations([build_transfer(7, 8, id=f"order-{index}") for index in (1, 2)])
+    # Without these capabilities, file modes apply to root too.
+    cluster.client_prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    path = resolve_path("inbox") / "rows.csv"
+    path.parent.mkdir()
+    path.touch()
+    make_read_only(path)
+    for index in (1, 2):
+        path.write_text(f"{HEADER}\nreturn,refund,,,1,XTS,order-{index},\n")
+        options = ["--expected-total", 1, "--results", resolve_path(f"run-{index}.csv")]
+        result = cluster.run_command("import", "payments", path, *options, check=False)
+        is_expected = result.returncode == 0 or "rows.csv" in result.stderr
+        require_condition(is_expected, format_result(result))
+    return 2 - int(cluster.fetch_json("/v1/accounts/8")["balance"])
+
+
+def test_unwritable_settlement_log_stops_the_import():
+    suffix = ".csv.results.csv.settlements"
+    amount = import_edited_refund(lambda path: path.with_suffix(suffix).touch(0o444))
+    check_promise(amount == 0, f"expected no refund without a log row, got {amount}")
+
+
+@pytest.mark.known_bug("sheets-4")
+def test_edited_refund_in_a_read_only_directory_is_not_paid_again():
+    amount = import_edited_refund(lambda path: path.parent.chmod(0o555))
+    check_promise(amount == 1, f"expected one refund of 1, got {amount}")
+
+
 @pytest.mark.resources(seconds=10, core_count=2)
 def test_refund_that_0_4_0_committed_is_not_predicted_as_refused():
     """scripts/write-refunds-fixture refunded the payments of chain.txt with the key `old`."""

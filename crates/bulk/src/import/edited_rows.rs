@@ -13,7 +13,7 @@ use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperatio
 
 use super::key_lookup::{SettlementLookup, find_settlements, has_hidden_ids};
 use super::results::{list_results_paths, open_results};
-use super::settlement_log::{LogRow, read_log};
+use super::settlement_log::{AttemptState, LogRow, read_log};
 use super::{Entry, ImportOptions, Record};
 use crate::BulkError;
 
@@ -74,8 +74,8 @@ pub(super) async fn check_settlement_logs<R: Record>(
     let (mut is_logged, mut candidates) = (vec![false; settlement_ids.len()], Vec::new());
     let mut pending_rows = Vec::new();
     for path in list_results_paths(options) {
-        // Each with the number of its attempts that have not ended.
-        let mut attempts = BTreeMap::<PaymentId, (LogRow, u32)>::new();
+        // The attempts that have not ended, by settlement ID.
+        let mut attempts = BTreeMap::<PaymentId, Vec<LogRow>>::new();
         for row in read_log(&path) {
             let row = row?;
             let Ok(settlement_id) = row.settlement_id.parse() else { continue };
@@ -83,19 +83,23 @@ pub(super) async fn check_settlement_logs<R: Record>(
                 is_logged[index] = true;
             } else if !contains_key::<R>(new_keys, &row.id) {
                 continue;
-            } else if row.is_pending {
-                attempts.entry(settlement_id).or_insert((row, 0)).1 += 1;
+            } else if row.is_pending() {
+                attempts.entry(settlement_id).or_default().push(row);
             } else {
-                if let Some((row, count @ 2..)) = attempts.remove(&settlement_id) {
-                    attempts.insert(settlement_id, (row, count - 1));
+                let mut rows = attempts.remove(&settlement_id).unwrap_or_default();
+                if row.state == AttemptState::Unsatisfiable {
+                    rows.retain(|it| it.action != row.action);
+                } else if let Some(index) = rows.iter().position(|it| it.action == row.action) {
+                    rows.swap_remove(index);
                 }
+                attempts.extend((!rows.is_empty()).then_some((settlement_id, rows)));
                 candidates.push(row);
                 if candidates.len() == MAX_CANDIDATE_COUNT {
                     check_log_rows(client, std::mem::take(&mut candidates)).await?;
                 }
             }
         }
-        pending_rows.extend(attempts.into_values().map(|(row, _)| row));
+        pending_rows.extend(attempts.into_values().flatten());
     }
     check_log_rows(client, candidates).await?;
     check_log_rows(client, pending_rows).await?;
@@ -113,7 +117,7 @@ async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkEr
         find_settlements(client, pairs, Consistency::Current).await?;
     for row in &rows {
         let stored = parse_pair(row).and_then(|pair| records.get(&pair));
-        if stored.is_none() && row.is_pending {
+        if stored.is_none() && row.is_pending() {
             let message = format!(
                 "an earlier run may have sent the id {} from this line with another kind or \
                  settled_payment_id, and that settlement can still commit; restore the row to get \

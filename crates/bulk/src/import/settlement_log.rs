@@ -8,13 +8,25 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use mergeledger_client::SubmitResult;
+use mergeledger_types::{RefusalReason, SettlementAction};
 use serde::{Deserialize, Serialize};
 
 use super::results::list_results_paths;
 use super::{Entry, ImportOptions, InputFile, PaymentRecord, Record};
 use crate::BulkError;
 
-/// One line of JSON. It states nothing about the outcome.
+#[derive(Clone, Copy, PartialEq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum AttemptState {
+    /// The row is about to be submitted.
+    Pending,
+    /// Ends one attempt with the same `action`.
+    Ended,
+    /// Ends every attempt with the same `action`: remainders never grow, and holds stay expired.
+    Unsatisfiable,
+}
+
+/// One line of JSON. It does not state whether the settlement has committed.
 #[derive(Deserialize, Serialize)]
 pub(super) struct LogRow {
     pub line: u64,
@@ -22,8 +34,14 @@ pub(super) struct LogRow {
     /// Ledger-wide.
     pub parent: String,
     pub settlement_id: String,
-    /// The row is about to be submitted. A later log row without this flag ends that attempt.
-    pub is_pending: bool,
+    pub action: SettlementAction,
+    pub state: AttemptState,
+}
+
+impl LogRow {
+    pub fn is_pending(&self) -> bool {
+        self.state == AttemptState::Pending
+    }
 }
 
 fn derive_log_path(results_path: &Path) -> PathBuf {
@@ -45,7 +63,7 @@ pub(super) fn append_stored_entries<R: Record>(
         entry.prediction.is_stored
             && entry.get_payment().map(Record::get_operation_id).is_some_and(is_unlogged)
     });
-    append_rows(&input.options, entries, false)
+    append_rows(&input.options, entries.map(|entry| (entry, AttemptState::Ended)))
 }
 
 /// Must precede the submission of `entries`.
@@ -53,7 +71,8 @@ pub(super) fn start_attempts<R: Record>(
     options: &ImportOptions,
     entries: &[Entry<R>],
 ) -> Result<(), BulkError> {
-    append_rows(options, entries.iter().filter(|entry| is_new_settlement(entry)), true)
+    let entries = entries.iter().filter(|entry| is_new_settlement(entry));
+    append_rows(options, entries.map(|entry| (entry, AttemptState::Pending)))
 }
 
 /// `results` has one element for each valid one of `entries`. An unknown result leaves its row pending.
@@ -65,22 +84,37 @@ pub(super) fn end_attempts<R: Record>(
     let entries = (entries.iter().filter(|entry| entry.record.is_ok()).zip(results)).filter(
         |(entry, result)| is_new_settlement(entry) && **result != Some(SubmitResult::Unknown),
     );
-    append_rows(options, entries.map(|(entry, _)| entry), false)
+    let get_state = |result: &Option<SubmitResult>| match result
+        .as_ref()
+        .and_then(|it| Some(it.get_outcome()?.get_refusal()?.reason))
+    {
+        Some(RefusalReason::ExceedsPayment | RefusalReason::HoldExpired) => {
+            AttemptState::Unsatisfiable
+        }
+        _ => AttemptState::Ended,
+    };
+    append_rows(options, entries.map(|(entry, result)| (entry, get_state(result))))
 }
 
 fn append_rows<'a, R: Record>(
     options: &ImportOptions,
-    entries: impl Iterator<Item = &'a Entry<R>>,
-    is_pending: bool,
+    entries: impl Iterator<Item = (&'a Entry<R>, AttemptState)>,
 ) -> Result<(), BulkError> {
     let mut text = String::new();
-    for entry in entries.filter(|_| !options.is_dry_run) {
+    for (entry, state) in entries.filter(|_| !options.is_dry_run) {
         let settlement = entry.get_payment().and_then(PaymentRecord::get_settlement);
         let settlement = settlement.expect("the entry is a settlement");
         let (line, parent) = (entry.lines[0], settlement.parent.to_string());
         let settlement_id = settlement.derive_id().to_string();
-        let row = LogRow { line, id: entry.id.clone(), parent, settlement_id, is_pending };
-        text += &serde_json::to_string(&row).expect("a row has only strings and integers");
+        let row = LogRow {
+            line,
+            id: entry.id.clone(),
+            parent,
+            settlement_id,
+            action: settlement.action.clone(),
+            state,
+        };
+        text += &serde_json::to_string(&row).expect("a row has no map");
         text.push('\n');
     }
     for results_path in list_results_paths(options).iter().filter(|_| !text.is_empty()) {
@@ -89,10 +123,12 @@ fn append_rows<'a, R: Record>(
             continue;
         }
         let path = derive_log_path(results_path);
-        // `--results` exists for an input whose directory is not writable.
+        // `--results` exists for an input whose directory is not writable. An existing log must
+        // be complete, because other users' runs rely on it.
         let is_unwritable = |kind| {
             use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
-            !is_results_file && matches!(kind, PermissionDenied | ReadOnlyFilesystem)
+            !is_results_file
+                && (kind == ReadOnlyFilesystem || kind == PermissionDenied && !path.exists())
         };
         if let Err(error) = append_durably(&path, &text)
             && !is_unwritable(error.kind())

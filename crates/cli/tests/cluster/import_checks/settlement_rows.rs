@@ -221,6 +221,20 @@ fn edited_row_is_not_applied_while_its_first_submission_is_undecided() {
 }
 
 #[test]
+fn undecided_row_can_be_edited_once_its_own_amount_exceeds_the_payment() {
+    let cluster = start_with_killed_import("refund,,,1,XTS,order-1");
+    cluster.run_json("payment refund order-1 --key all");
+    let (original_rows, edited_row) = (cluster.read_file("p.csv"), "r499,refund,,,40,XTS,order-2");
+    // The refusal of 40 does not show that the killed run's amount of 1 exceeds the remainder.
+    import_rows(&cluster, "r499,refund,,,40,XTS,order-1", "--allow-refusals", 3);
+    let text = import_rows(&cluster, edited_row, "", 1);
+    assert!(text.contains("that settlement can still commit"), "{text}");
+    cluster.write_file("p.csv", original_rows);
+    cluster.run_text("import payments p.csv --expected-total 500 --allow-refusals", 3);
+    import_rows(&cluster, edited_row, "", 0);
+}
+
+#[test]
 #[should_panic(expected = "the edited row was paid")]
 fn known_bug_undecided_transfer_that_is_edited_into_a_refund_is_not_applied() {
     let cluster = start_with_killed_import("transfer,2,1,1,XTS,");
