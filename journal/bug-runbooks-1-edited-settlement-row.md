@@ -18,7 +18,7 @@ Status: fixed while the settlement log or the earlier results file exists; no fi
 
 The results alone are no evidence: they may be those of a rehearsal, or of blocks that a restore has lost.
 
-**Another `--results`.** The log was only beside the results file, so `--results /dev/null`, or a new path for each run, hid the edit. It is now also kept beside the input, if that directory is writable.
+**Another `--results`.** The log was only beside the results file, so `--results /dev/null`, or a new path for each run, hid the edit. It is now also kept beside the input, if that directory is writable ([sheets-4](bug-sheets-4-read-only-directory-omits-settlement-log.md)).
 
 **What remains.** Without the results file and the [settlement log](bug-senders-1-edited-row-after-interrupted-import.md), the second edit pays again. The ledger cannot find it: a key is independent for each parent (S4), the parent selects the shard,
 and nothing indexes keys. Only a scan of all history would. Deriving the ID from the key alone would lose every stored key. Reserving each key with a cancel would put further records into every feed, and miss what 0.5.0 imported.

@@ -304,3 +304,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `account_filter_omits_the_legs_of_other_accounts`; the conformance tests' `normalize_value` | The first expects the leg's index. The second ignores the new field `leg_indices`, which a new test checks. | As strict. |
 | The unit tests of the page budget, the connection table, the planner and `durable_file`; harnesses, fake ledgers and the simulator's restore | New signatures and fields. `durable_file` moved to another crate. | As strict. |
 | The samples of wire protocol 6 | New fields in two answers and four sequencer messages. | That protocol is not released. No sample of a released format changed. |
+| `random_files_get_the_outcomes_of_serial_submission` | For the profile of `global` with read ranges, a mint to an unreadable account is expected to be forbidden (sheets-1). | As strict, with the same seeds: the test requires that such a file applies nothing. |
