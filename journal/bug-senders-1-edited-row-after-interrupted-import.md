@@ -8,8 +8,8 @@ Status: fixed while the settlement log exists; open for an undecided payment tha
 
 **Cause.** The check needed the row's block from the results file. Each run truncates that file, and writes a block only after the outcomes of a whole window.
 
-**Fix.** Before it submits a window, the import appends each settlement row's `id` and derived ID to `RESULTS.settlements`, and syncs it. Nothing truncates that log, and a rerun adds no row that has an outcome.
-If the log has a new row's `id` with another derived ID, the check looks that up, and stops at a commit. The results file is still read, because 0.5.0 wrote no log.
+**Fix.** Before it submits a window, the import appends each settlement row's `id` and parent to `RESULTS.settlements`, and syncs it. Nothing truncates that log, and a rerun adds no row that has an outcome.
+If the log has a new row's `id` with another parent, the check looks that up, and stops at a commit. The results file is still read, because 0.5.0 wrote no log.
 
 **An undecided first submission.** The first fix took only the ledger as evidence, so it missed a request that was still in flight. A key cannot be cancelled, and no time bounds a paused sender.
 So the log now has the start and the end of each attempt. An attempt that was killed or got `unknown` has no end, and the edited row stops the import until the ledger has an outcome for the original.

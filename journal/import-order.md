@@ -35,7 +35,7 @@ It found two wrong predictions in reruns. An invalid settlement became a refusal
 And a refusal that the scope hides was predicted as `exceeds_payment`; that prediction now counts as uncertain.
 
 A settlement whose derived ID is [occupied](bug-tenants-1-caller-occupies-a-foreign-settlement-id.md) is found by its key in its parent's list. Read ranges can hide the occupant, so such a profile reads the list of each parent that has a commit.
-The search for other spellings tries only derived IDs.
+The search for other spellings does the same ([keys-2](bug-keys-2-respelled-key-with-reassigned-id.md)).
 
 ## Accounts
 A negative opening balance needs an open overdraft, so no order of create, burn and update keeps other callers out.

@@ -6,13 +6,13 @@ use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt};
 use mergeledger_client::{Client, Consistency};
 use mergeledger_types::{
-    Account, BlockNumber, PaymentId, PaymentSettlements, RefusalReason, Settlement,
-    SettlementRange, StoredOperation,
+    Account, BlockNumber, PaymentId, PaymentSettlements, RefusalReason, SettlementRange,
+    StoredOperation,
 };
 use tokio::task::spawn_blocking;
 
 use super::edited_rows::{check_plain_ids, check_previous_results, check_settlement_logs};
-use super::key_lookup::find_settlements;
+use super::key_lookup::{find_pair, find_settlements};
 use super::moved_amounts::list_moved_amounts;
 use super::plan::Plan;
 use super::planner::{Planner, Prediction};
@@ -80,7 +80,7 @@ async fn plan_file<R: Record>(
         .try_buffered(PREFETCHED_WINDOW_COUNT);
     let (mut report, mut plan, mut keys) = (ImportReport::default(), Plan::default(), Vec::new());
     let (mut file_respellings, mut new_keys, mut first_block) = (Vec::new(), Vec::new(), None);
-    let mut settlement_ids = Vec::new();
+    let mut settlement_pairs = Vec::new();
     while let Some(state) = states.next().await {
         let WindowState { entries, block, time_micros, accounts, operations, respellings, parents } =
             state?;
@@ -107,8 +107,7 @@ async fn plan_file<R: Record>(
             }
             let is_new_payment = stored.is_none() && entry.get_payment().is_some();
             if is_new_payment { &mut new_keys } else { &mut keys }.extend(entry.key);
-            let settlement = entry.get_payment().filter(|it| it.get_settlement().is_some());
-            settlement_ids.extend(settlement.map(Record::get_operation_id));
+            settlement_pairs.extend(entry.get_payment().and_then(PaymentRecord::get_pair));
             let planned_legs = std::mem::take(&mut planner.planned_legs);
             if entry.get_payment().is_some_and(PaymentRecord::has_implicit_amount) {
                 let stored_legs = stored.as_ref().and_then(|it| it.actual_legs.as_deref());
@@ -123,8 +122,8 @@ async fn plan_file<R: Record>(
     }
     join_task(reader).await?;
     new_keys.sort_unstable();
-    plan.unlogged_settlement_ids =
-        check_settlement_logs::<R>(client, &input.options, &new_keys, settlement_ids).await?;
+    plan.unlogged_settlement_pairs =
+        check_settlement_logs::<R>(client, &input.options, &new_keys, settlement_pairs).await?;
     if let Some(block) = first_block.filter(|_| !new_keys.is_empty()) {
         check_previous_results::<R>(client, &input.options, &new_keys, block).await?;
     }
@@ -222,13 +221,10 @@ async fn resolve_collisions<R: Record>(
     let settled_parents = HashSet::from_iter(
         state.parents.iter().filter(has_commit).map(|it| it.payment.operation.id),
     );
-    let get_pair = |settlement: &Settlement| (settlement.parent, settlement.key);
     let candidates = (state.operations.iter_mut().zip(iter_records(&state.entries)))
-        .filter_map(|(stored, record)| {
-            Some((stored, get_pair(record.as_payment()?.get_settlement()?)))
-        })
+        .filter_map(|(stored, record)| Some((stored, record.as_payment()?.get_pair()?)))
         .filter(|(stored, pair)| match stored {
-            Some(stored) => stored.to_view().body.get_settlement().map(get_pair) != Some(*pair),
+            Some(stored) => find_pair(stored) != Some(*pair),
             None => settled_parents.contains(&pair.0),
         });
     let candidates = Vec::from_iter(candidates);

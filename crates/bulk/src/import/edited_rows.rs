@@ -11,7 +11,7 @@ use mergeledger_client::{Client, Consistency};
 use mergeledger_schema::{OperationId, quote_text, unescape_formula};
 use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
-use super::key_lookup::{SettlementLookup, find_settlements, has_hidden_ids};
+use super::key_lookup::{SettlementLookup, SettlementPair, find_settlements, has_hidden_ids};
 use super::results::{list_results_paths, open_results};
 use super::settlement_log::{AttemptState, LogRow, read_log};
 use super::{Entry, ImportOptions, Record};
@@ -62,37 +62,41 @@ fn derive_ledger_key(client: &Client, id: &str) -> Option<PaymentId> {
     Some(client.get_scope().namespace.derive_ledger_id(OperationId::derive_payment_id(id).ok()?))
 }
 
+fn parse_pair(client: &Client, row: &LogRow) -> Option<SettlementPair> {
+    row.parent.parse().ok().zip(derive_ledger_key(client, &row.id))
+}
+
 /// Fails if a settlement log lists one of the sorted `new_keys` with a committed or pending settlement
-/// that is not among `settlement_ids`, the file's own. Returns those of them that no log lists, sorted.
+/// that is not among `settlement_pairs`, the file's own. Returns those of them that no log lists, sorted.
 pub(super) async fn check_settlement_logs<R: Record>(
     client: &Client,
     options: &ImportOptions,
     new_keys: &[R::Key],
-    mut settlement_ids: Vec<PaymentId>,
-) -> Result<Vec<PaymentId>, BulkError> {
-    settlement_ids.sort_unstable();
-    let (mut is_logged, mut candidates) = (vec![false; settlement_ids.len()], Vec::new());
+    mut settlement_pairs: Vec<SettlementPair>,
+) -> Result<Vec<SettlementPair>, BulkError> {
+    settlement_pairs.sort_unstable();
+    let (mut is_logged, mut candidates) = (vec![false; settlement_pairs.len()], Vec::new());
     let mut pending_rows = Vec::new();
     for path in list_results_paths(options) {
-        // The attempts that have not ended, by settlement ID.
-        let mut attempts = BTreeMap::<PaymentId, Vec<LogRow>>::new();
+        // The attempts that have not ended.
+        let mut attempts = BTreeMap::<SettlementPair, Vec<LogRow>>::new();
         for row in read_log(&path) {
             let row = row?;
-            let Ok(settlement_id) = row.settlement_id.parse() else { continue };
-            if let Ok(index) = settlement_ids.binary_search(&settlement_id) {
+            let Some(pair) = parse_pair(client, &row) else { continue };
+            if let Ok(index) = settlement_pairs.binary_search(&pair) {
                 is_logged[index] = true;
             } else if !contains_key::<R>(new_keys, &row.id) {
                 continue;
             } else if row.is_pending() {
-                attempts.entry(settlement_id).or_default().push(row);
+                attempts.entry(pair).or_default().push(row);
             } else {
-                let mut rows = attempts.remove(&settlement_id).unwrap_or_default();
+                let mut rows = attempts.remove(&pair).unwrap_or_default();
                 if row.state == AttemptState::Unsatisfiable {
                     rows.retain(|it| it.action != row.action);
                 } else if let Some(index) = rows.iter().position(|it| it.action == row.action) {
                     rows.swap_remove(index);
                 }
-                attempts.extend((!rows.is_empty()).then_some((settlement_id, rows)));
+                attempts.extend((!rows.is_empty()).then_some((pair, rows)));
                 candidates.push(row);
                 if candidates.len() == MAX_CANDIDATE_COUNT {
                     check_log_rows(client, std::mem::take(&mut candidates)).await?;
@@ -104,19 +108,18 @@ pub(super) async fn check_settlement_logs<R: Record>(
     check_log_rows(client, candidates).await?;
     check_log_rows(client, pending_rows).await?;
     let mut is_logged = is_logged.into_iter();
-    settlement_ids.retain(|_| is_logged.next() == Some(false));
-    Ok(settlement_ids)
+    settlement_pairs.retain(|_| is_logged.next() == Some(false));
+    Ok(settlement_pairs)
 }
 
 /// Only the ledger's record shows a commit, because the row may be unsent, or sent to another ledger.
 /// A pending row without an outcome may commit at any time, because a key cannot be cancelled.
 async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkError> {
-    let parse_pair = |row: &LogRow| row.parent.parse().ok().zip(derive_ledger_key(client, &row.id));
-    let pairs = rows.iter().filter_map(parse_pair).collect();
+    let pairs = rows.iter().filter_map(|row| parse_pair(client, row)).collect();
     let SettlementLookup { records, complete_parents } =
         find_settlements(client, pairs, Consistency::Current).await?;
     for row in &rows {
-        let stored = parse_pair(row).and_then(|pair| records.get(&pair));
+        let stored = parse_pair(client, row).and_then(|pair| records.get(&pair));
         if stored.is_none() && row.is_pending() {
             let message = format!(
                 "an earlier run may have sent the id {} from this line with another kind or \
@@ -128,7 +131,7 @@ async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkEr
         }
         if stored.is_none()
             && has_hidden_ids(client.get_scope())
-            && parse_pair(row).is_some_and(|pair| !complete_parents.contains(&pair.0))
+            && parse_pair(client, row).is_some_and(|pair| !complete_parents.contains(&pair.0))
         {
             return Err(create_hidden_record_error(row.line, &row.id));
         }

@@ -1,8 +1,9 @@
 //! What the rows without an `amount` transfer, for the totals of a report.
 
-use mergeledger_client::{Client, Consistency, SubmitResult};
+use mergeledger_client::{Client, SubmitResult};
 use mergeledger_types::{AssetId, Leg, SettlementAction};
 
+use super::key_lookup::find_operations;
 use super::{Entry, Record};
 
 pub(super) fn list_moved_amounts(legs: &[Leg]) -> Box<[(AssetId, u64)]> {
@@ -23,7 +24,7 @@ pub(super) async fn set_committed_amounts<R: Record>(
         let Some(amount) = result.as_ref().and_then(|it| it.get_outcome()?.get_amount()) else {
             continue;
         };
-        let (id, asset) = (payment.get_operation_id(), payment.get_asset());
+        let (id, asset) = ((payment.get_operation_id(), payment.get_pair()), payment.get_asset());
         let is_refund = payment
             .get_settlement()
             .is_some_and(|settlement| matches!(settlement.action, SettlementAction::Refund(_)));
@@ -38,11 +39,8 @@ pub(super) async fn set_committed_amounts<R: Record>(
     }
     // An outcome has only the amount of the first leg, which a refund may release, or follow with
     // further legs. The rows have their outcomes, so a failed lookup must not fail the import.
-    let refunds = client.find_payments(&refund_ids, Consistency::Session).await.unwrap_or_default();
+    let refunds = find_operations(client, &refund_ids).await.unwrap_or_default();
     for (entry, refund) in refund_entries.into_iter().zip(refunds) {
-        let refund = refund.filter(|stored| {
-            entry.get_payment().is_some_and(|it| it.is_repeat_of(stored, client.get_scope()))
-        });
         if let Some(legs) = refund.and_then(|stored| stored.actual_legs) {
             entry.moved_amounts = list_moved_amounts(&legs);
         }

@@ -15,7 +15,7 @@ use mergeledger_types::{
 use smallvec::smallvec;
 
 use super::accounts::parse_boolean;
-use super::key_lookup::has_hidden_ids;
+use super::key_lookup::{SettlementPair, has_hidden_ids};
 use super::planner::{self, Planner, Prediction};
 use super::{InputFile, Record, Stage, Totals};
 use crate::rows::{InputRow, parse_payment_id};
@@ -125,6 +125,10 @@ impl PaymentRecord {
         BodyView::from(&self.0.body).get_settlement()
     }
 
+    pub fn get_pair(&self) -> Option<SettlementPair> {
+        self.get_settlement().map(|it| (it.parent, it.key))
+    }
+
     pub fn get_asset(&self) -> AssetId {
         self.1
     }
@@ -139,10 +143,15 @@ impl PaymentRecord {
         }
     }
 
-    /// Returns the ledger-wide ID that the operation would have if the row's `id` were `key`.
-    pub fn derive_id_with_key(&self, key: PaymentId, namespace: &Namespace) -> PaymentId {
+    /// Returns the ledger-wide ID and the pair that the operation would have if the row's `id` were `key`.
+    pub fn derive_id_with_key(
+        &self,
+        key: PaymentId,
+        namespace: &Namespace,
+    ) -> (PaymentId, Option<SettlementPair>) {
         let key = namespace.derive_ledger_id(key);
-        self.get_settlement().map_or(key, |it| it.parent.derive_settlement_id(key))
+        self.get_settlement()
+            .map_or((key, None), |it| (it.parent.derive_settlement_id(key), Some((it.parent, key))))
     }
 
     /// Returns whether `stored` has this row's request, except for the key of a settlement.
@@ -166,7 +175,7 @@ impl PaymentRecord {
     }
 
     /// Another parent or key can occupy the derived ID of a settlement.
-    pub fn is_repeat_of(&self, stored: &StoredOperation, scope: &Scope) -> bool {
+    fn is_repeat_of(&self, stored: &StoredOperation, scope: &Scope) -> bool {
         !BodyView::from(&self.0.body).collides_with(stored.to_view().body)
             && self.has_same_content(stored, scope)
     }

@@ -1,7 +1,8 @@
 //! The check's predictions for a whole file, in 4 bytes of a temporary file per entry, or 12 per stored settlement.
 
-use mergeledger_types::{BlockNumber, PaymentId, Refusal, RefusalReason};
+use mergeledger_types::{BlockNumber, Refusal, RefusalReason};
 
+use super::key_lookup::SettlementPair;
 use super::planner::Prediction;
 use super::spill_map::SpillMap;
 use super::{Entry, Record};
@@ -24,8 +25,8 @@ pub(super) struct Plan {
     verdicts: Vec<Verdict>,
     /// Each stage then needs the whole allowance of the per-block caps.
     pub has_capped_account: bool,
-    /// Sorted. The derived IDs of the settlement rows that are in no settlement log yet.
-    pub unlogged_settlement_ids: Vec<PaymentId>,
+    /// Sorted. The settlement rows that are in no settlement log yet.
+    pub unlogged_settlement_pairs: Vec<SettlementPair>,
 }
 
 /// Yields the predictions in the order of their entries.
@@ -44,7 +45,7 @@ impl Default for Plan {
             last_chunk,
             verdicts,
             has_capped_account,
-            unlogged_settlement_ids: Vec::new(),
+            unlogged_settlement_pairs: Vec::new(),
         }
     }
 }

@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use foldhash::{HashSet, quality::FixedState};
-use mergeledger_client::{Client, Consistency};
+use mergeledger_client::Client;
 use mergeledger_schema::{MAX_ID_BYTES, OperationId, quote_text, unescape_formula};
 use mergeledger_types::PaymentId;
 
+use super::key_lookup::{SettlementPair, find_operations};
 use super::results::{list_results_paths, open_results};
 use super::spill_map::SpillMap;
 use super::{Entry, ImportOptions, Record};
@@ -124,7 +125,12 @@ pub(super) async fn find_respellings<R: Record>(
     }
     let records = entries.iter().filter_map(|entry| entry.record.as_ref().ok());
     let namespace = &client.get_scope().namespace;
-    let window_ids = records.map(|it| namespace.derive_ledger_id(it.get_operation_id())).collect();
+    let window_ids = records
+        .map(|it| {
+            let pair = it.as_payment().and_then(|payment| payment.get_pair());
+            (namespace.derive_ledger_id(it.get_operation_id()), pair)
+        })
+        .collect();
     let (respellings, stored_widths) = Default::default();
     let mut search = SpellingSearch { client, window_ids, respellings, stored_widths };
     let (numeric_entries, text_entries): (Vec<_>, Vec<_>) =
@@ -153,7 +159,7 @@ pub(super) async fn find_respellings<R: Record>(
 struct SpellingSearch<'a> {
     client: &'a Client,
     /// Ledger-wide.
-    window_ids: HashSet<PaymentId>,
+    window_ids: HashSet<(PaymentId, Option<SettlementPair>)>,
     respellings: Vec<Respelling>,
     /// The lengths of the spellings that the ledger has, with any content.
     stored_widths: BTreeSet<usize>,
@@ -184,7 +190,7 @@ impl SpellingSearch<'_> {
             if ids.is_empty() {
                 return Ok(());
             }
-            let operations = self.client.find_payments(&ids, Consistency::Session).await?;
+            let operations = find_operations(self.client, &ids).await?;
             for ((entry, payment, paid_id), stored) in candidates.into_iter().zip(operations) {
                 let Some(stored) = stored else { continue };
                 self.stored_widths.insert(paid_id.len());

@@ -1,4 +1,4 @@
-//! The settlement log: the derived ID of each settlement row, beside the input and the results file.
+//! The settlement log: the parent and key of each settlement row, beside the input and the results file.
 //!
 //! Each run rewrites the results, and has a row's block only after its outcome. The log is synced
 //! before the submission and is only appended to, so it also covers a run that is interrupted.
@@ -33,7 +33,6 @@ pub(super) struct LogRow {
     pub id: String,
     /// Ledger-wide.
     pub parent: String,
-    pub settlement_id: String,
     pub action: SettlementAction,
     pub state: AttemptState,
 }
@@ -58,10 +57,10 @@ pub(super) fn append_stored_entries<R: Record>(
     input: &InputFile<R>,
     entries: &[Entry<R>],
 ) -> Result<(), BulkError> {
-    let is_unlogged = |id| input.plan.unlogged_settlement_ids.binary_search(&id).is_ok();
+    let is_unlogged = |id| input.plan.unlogged_settlement_pairs.binary_search(&id).is_ok();
     let entries = entries.iter().filter(|entry| {
         entry.prediction.is_stored
-            && entry.get_payment().map(Record::get_operation_id).is_some_and(is_unlogged)
+            && entry.get_payment().and_then(PaymentRecord::get_pair).is_some_and(is_unlogged)
     });
     append_rows(&input.options, entries.map(|entry| (entry, AttemptState::Ended)))
 }
@@ -105,15 +104,8 @@ fn append_rows<'a, R: Record>(
         let settlement = entry.get_payment().and_then(PaymentRecord::get_settlement);
         let settlement = settlement.expect("the entry is a settlement");
         let (line, parent) = (entry.lines[0], settlement.parent.to_string());
-        let settlement_id = settlement.derive_id().to_string();
-        let row = LogRow {
-            line,
-            id: entry.id.clone(),
-            parent,
-            settlement_id,
-            action: settlement.action.clone(),
-            state,
-        };
+        let row =
+            LogRow { line, id: entry.id.clone(), parent, action: settlement.action.clone(), state };
         text += &serde_json::to_string(&row).expect("a row has no map");
         text.push('\n');
     }

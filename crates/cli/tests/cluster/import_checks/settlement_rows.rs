@@ -164,6 +164,52 @@ fn edited_row_whose_original_is_unreadable_is_not_applied_again() {
     import_rows(&cluster, "e,refund,,,40,XTS,order-1", RESTRICTED_PROFILE, 0);
 }
 
+/// Derives the same settlement ID for `order-1` as the key `007`.
+const COLLIDING_KEY: &str = "1f67b3b7-a4a4-4073-f4ed-2ba35eea370c";
+
+/// Account 1 has paid `order-1` with two legs. A refund of its leg to account 2 occupies the ID of `007`.
+fn start_with_occupied_id() -> TestCluster {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 1000), (2, 0), (3, 0)]);
+    cluster.write_file(
+        "setup.csv",
+        "id,from,to,amount,asset\norder-1,1,2,400,XTS\norder-1,1,3,600,XTS\n",
+    );
+    cluster.run_json("import payments setup.csv --expected-total 1000");
+    import_refund(&cluster, &format!("{COLLIDING_KEY},1,0"), "--expected-total 1", 0);
+    cluster
+}
+
+/// `fields` has the `id`, `amount` and `leg` of a refund of `order-1`.
+#[track_caller]
+fn import_refund(cluster: &TestCluster, fields: &str, options: &str, exit_code: i32) -> String {
+    let header = "id,amount,leg,kind,asset,settled_payment_id";
+    cluster.write_file("p.csv", format!("{header}\n{fields},refund,XTS,order-1\n"));
+    cluster.run_text(&format!("import payments p.csv {options}"), exit_code)
+}
+
+/// keys-2.
+#[test]
+fn respelled_key_with_a_reassigned_id_is_not_applied_again() {
+    let cluster = start_with_occupied_id();
+    import_refund(&cluster, "007,40,1", "--expected-total 40", 0);
+    // This profile cannot read the record that occupies the derived ID.
+    cluster.run_json(
+        "certificate issue --name seller --role pay --namespace global --read-accounts 3",
+    );
+    for profile in ["", "--profile seller.toml"] {
+        let text = import_refund(&cluster, "7,40,1", &format!("--expected-total 40 {profile}"), 1);
+        assert!(text.contains("was already paid under the id \"007\""), "{text}");
+    }
+}
+
+/// keys-3.
+#[test]
+fn total_has_every_leg_of_a_refund_with_a_reassigned_id() {
+    let text = import_refund(&start_with_occupied_id(), "007,,", "--expected-total 0", 0);
+    assert!(text.contains("9.99 XTS"), "{text}");
+}
+
 /// senders-2.
 #[test]
 fn ledger_wide_id_is_invalid_as_the_id_of_a_namespaces_row() {
