@@ -203,6 +203,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [seals-3](bug-seals-3-restored-ledger-unrestorable-without-checkpoint.md),
 [seeds-1](bug-seeds-1-ids-of-earlier-releases-are-taken-for-a-family.md),
 [senders-1](bug-senders-1-edited-row-after-interrupted-import.md),
+[sheets-1](bug-sheets-1-read-ranges-hide-earlier-payment.md),
+[sheets-4](bug-sheets-4-read-only-directory-omits-settlement-log.md),
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
@@ -360,6 +362,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [holders-1](bug-holders-1-old-majority-keeps-stale-declaration.md),
 [independent-3](bug-independent-3-refunds-use-period-caps.md),
 [keys-1](bug-keys-1-stale-attempt-replaces-settlement-id.md),
+[keys-2](bug-keys-2-respelled-key-with-reassigned-id.md),
+[keys-3](bug-keys-3-import-total-of-reassigned-refund.md),
 [known-2](bug-known-2-resent-patch-undoes-later-change.md),
 [known-3](bug-known-3-tied-replicas-answer.md),
 [known-4](bug-known-4-follower-votes-unchecked.md),
@@ -584,6 +588,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [seals-12](bug-seals-12-resumed-cluster-commits-after-its-seal.md),
 [senders-2](bug-senders-2-import-accepts-ledger-wide-id.md),
 [senders-3](bug-senders-3-cancel-without-a-body-gets-408.md),
+[sheets-2](bug-sheets-2-resumed-export-repeats-rows-after-upgrade.md),
 [sheets-3](bug-sheets-3-typescript-queue-does-not-fail-over.md),
 [simulator-1](bug-simulator-1-gap-beside-distant-node.md),
 [simulator-2](bug-simulator-2-partial-response-cancels-retry.md),

@@ -273,7 +273,7 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 
 ## After `96e4120c`
 
-A model that did not write these changes checked them through `c82b373d`, and ran nothing. The verdicts are model-labelled, and the figures are the authors'.
+A model that did not write these changes checked them through `3240475c`, and ran nothing. The verdicts are model-labelled, and the figures are the authors'.
 It read every hunk that changes an existing test, harness, checker, simulator model or fixture.
 
 ### Weaker
