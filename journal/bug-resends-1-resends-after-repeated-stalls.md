@@ -16,4 +16,4 @@ or the client finds it `Slow`, `Failing` or `Unreachable`, and resends them to a
 
 **Fix.** None was tried. Each of those resends also bounds the latency beside a node that has really failed.
 
-**Test.** The scenario now bounds the mean of 40 seeds by 1.05, and each seed by 1.3. There is no expected failure, because it would depend on a seed.
+**Test.** The scenario now bounds the mean of 40 seeds by 1.05, and each seed by 1.3. The expected failure `known_bug_every_recovery_after_stalls_has_few_resends` has the former bound for each of 100 seeds.

@@ -19,6 +19,7 @@ from harness.checks import (
 from harness.clocks import DAY_SECONDS, WallClock, fetch_block_time, format_time
 from harness.deployment import Deployment
 from harness.operations import build_hold, build_mint, build_transfer
+from harness.programs import resolve_path
 from harness.small_ledger import start_archived_ledger, start_small_ledger
 from test_backup import accept_loss, start_restored_cluster
 
@@ -61,9 +62,9 @@ def test_backup_list_names_a_lineage_without_a_restore_point():
     check_promise(f"{lineage} has no restore point" in result.stdout, format_result(result))
 
 
-def restore_deployment(name, archive, *options):
-    """The restored cluster has no archive, and abandons an earlier one that the command names."""
-    cluster = Deployment([{}], name, shard_count=3)
+def restore_deployment(name, archive, *options, new_archive="none"):
+    """The restored cluster abandons an earlier one that the command names."""
+    cluster = Deployment([{}], name, shard_count=3, archive=str(new_archive))
     cluster.start_nodes(1)
     wait_until(lambda: cluster.get_node_status(1), 60, "the node to answer")
     arguments = ["bootstrap", "--restore-from", archive, *options]
@@ -76,12 +77,11 @@ def restore_deployment(name, archive, *options):
     return cluster
 
 
-@pytest.mark.resources(seconds=15, core_count=1)
-def test_second_restore_reports_the_blocks_of_the_first_as_lost():
+def check_restore_after_lost_successor(restore_successor):
     origin, archive = start_archived_ledger({1: 100})
     lineage = origin.run_json_command("backup", "seal")["lineage"]
     origin.kill_nodes(1)
-    first = restore_deployment("first", archive)
+    first = restore_successor(archive)
     lost_block = first.commit_operations([build_mint(1, 5)])[0]["block"]
     first.kill_nodes(1)
     second = restore_deployment("second", archive, "--lineage", lineage)
@@ -93,6 +93,25 @@ def test_second_restore_reports_the_blocks_of_the_first_as_lost():
     status, reply = second.send_request(f"/v1/accounts/1?min_block={lost_block}")
     require_condition(status in (200, 410), f"expected status 200 or 410, got {status} {reply}")
     check_promise(status == 410, f"block {lost_block} is lost, but min_block gives {reply}")
+
+
+@pytest.mark.resources(seconds=15, core_count=1)
+def test_second_restore_reports_the_blocks_of_the_first_as_lost():
+    check_restore_after_lost_successor(partial(restore_deployment, "first"))
+
+
+@pytest.mark.known_bug("leases-1")
+@pytest.mark.resources(seconds=25, core_count=1)
+def test_restore_reports_the_blocks_of_a_second_generation_as_lost():
+    def restore_twice(archive):
+        new_archive = resolve_path("new-archive")
+        new_archive.mkdir()
+        parent = restore_deployment("parent", archive, new_archive=new_archive)
+        parent.run_command("backup", "seal")
+        parent.kill_nodes(1)
+        return restore_deployment("child", new_archive)
+
+    check_restore_after_lost_successor(restore_twice)
 
 
 def list_ids_by_shard():

@@ -189,11 +189,11 @@ def test_memory_of_a_new_cluster_grows_only_by_its_cached_history():
     bench = Bench(cluster, "--rate", rate, "--duration", "200s", account_count="100k")
     time.sleep(10)
     memory_mib = [measure_memory_mib(cluster, cache_factor=1)]
-    for node in cluster.ports:
+    for node in [*cluster.ports] * 2:
         cluster.signal_nodes(signal.SIGSTOP, node)
         time.sleep(3)
         cluster.signal_nodes(signal.SIGCONT, node)
-        time.sleep(LOAD_SECONDS / 3 - 3)
+        time.sleep(LOAD_SECONDS / 6 - 3)
         memory_mib.append(measure_memory_mib(cluster, cache_factor=1))
     bench.require_running()
     max_memory_mib = 1.25 * memory_mib[0] + 16 * len(node_cores)

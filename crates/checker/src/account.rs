@@ -72,6 +72,7 @@ impl AccountState {
 
     /// Applies all patches that one block committed, in an unknown order.
     pub fn apply_patches(&mut self, patches: &[LimitsPatch], time: BlockTime) {
+        let (old_loosest, old_strictest) = (self.loosest, self.strictest);
         // Each field ends with the value of one of the patches that name it. So it is enough to
         // apply each patch once more, as the last one.
         let apply_all = |limits| patches.iter().fold(limits, Limits::apply_patch);
@@ -87,6 +88,12 @@ impl AccountState {
             let unlimited = PeriodLimits::new([None; 4], limits.min.utc_offset_seconds);
             UsageState::new(unlimited, &PeriodUsage::default(), time)
         });
+        if patches.len() > 1 {
+            // Between two updates, each field has its old value or that of a patch.
+            let min = order_limits(old_loosest, self.loosest).0.periods;
+            let max = order_limits(old_strictest, self.strictest).1.periods;
+            usage.change_limits(Bounds { min, max }, time);
+        }
         usage.change_limits(limits, time);
         self.usage = has_limit(&limits.max).then(|| usage.into());
     }

@@ -5,13 +5,23 @@ use mergeledger_simulator::{Call, ClusterParameters};
 
 use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, create_leg};
 use crate::local_deletion::{TIMEOUT, create_deleted_payments, create_deletion_parameters};
-use crate::overload::check_latency_of_many_callers;
+use crate::overload::{check_latency_of_many_callers, check_recovery_after_stalls};
 
 /// known-19
 #[test]
 #[should_panic(expected = "many callers wait")]
 fn known_bug_frames_of_many_callers_do_not_collapse_saturated_event_loops() {
     check_latency_of_many_callers(4.0);
+}
+
+/// resends-1. About one seed in six shows it, and the test ends at the first.
+#[test]
+#[should_panic(expected = "sends per payment")]
+fn known_bug_every_recovery_after_stalls_has_few_resends() {
+    for seed in 0..100 {
+        let send_count = check_recovery_after_stalls(seed);
+        assert!(send_count <= 1.05, "seed {seed} has {send_count:.3} sends per payment");
+    }
 }
 
 /// listed-1. Only the replica that accepts the repeat runs the faulty search.

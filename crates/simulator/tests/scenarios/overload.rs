@@ -92,7 +92,7 @@ fn commit_rate_recovers_after_repeated_stalls() {
 }
 
 /// Returns the sends per payment.
-fn check_recovery_after_stalls(seed: u64) -> f64 {
+pub fn check_recovery_after_stalls(seed: u64) -> f64 {
     let rate = 0.7 * NODE_CAPACITY;
     let mut simulation = LoadSimulation::new(&create_parameters(1, 20.0, DEFAULT_INTERVAL), seed);
     simulation.add_caller(&CallerOptions::new(PaymentMix::Peak, rate));

@@ -316,7 +316,7 @@ impl ScopedCaller {
             Query::ReadAccounts(accounts.clone()),
             Query::ScanAccounts { cursor: 0 },
             Query::PinBlock,
-            Query::GetBlockTime(block + 1000),
+            Query::GetBlockTime(block + 1_000_000),
             Query::Summarize,
             Query::HashHistory { first_block },
             create_export(Vec::new()),
