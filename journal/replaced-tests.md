@@ -305,3 +305,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The unit tests of the page budget, the connection table, the planner and `durable_file`; harnesses, fake ledgers and the simulator's restore | New signatures and fields. `durable_file` moved to another crate. | As strict. |
 | The samples of wire protocol 6 | New fields in two answers and four sequencer messages. | That protocol is not released. No sample of a released format changed. |
 | `random_files_get_the_outcomes_of_serial_submission` | For the profile of `global` with read ranges, a mint to an unreadable account is expected to be forbidden (sheets-1). | As strict, with the same seeds: the test requires that such a file applies nothing. |
+| The history checker's period dates | With several updates in a block, the date may also follow from the fields' old values. | Looser, because rules 6 permit those orders ([sweep-11](bug-sweep-11-checker-omits-states-between-updates.md)). Not checked by another model. |
