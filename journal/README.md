@@ -145,6 +145,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Open
 
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
+[leases-1](bug-leases-1-restore-reuses-blocks-of-a-second-generation.md),
 [listed-1](bug-listed-1-wrong-search-pays-twice.md),
 [listed-2](bug-listed-2-lost-object-of-deleted-blocks.md),
 [listed-5](bug-listed-5-old-disks-without-a-newer-archive.md),
@@ -191,6 +192,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-5](bug-readers-5-unconfirmed-import.md),
 [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
+[rules-9](bug-rules-9-removed-limit-keeps-usage.md),
 [runbooks-1](bug-runbooks-1-edited-settlement-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
 [safety-2](bug-safety-2-init-puts-all-replicas-on-one-host.md),
@@ -556,7 +558,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [rules-6](bug-rules-6-contested-key-never-resolves.md),
 [rules-7](bug-rules-7-refusals-exhaust-all-replicas.md),
 [rules-8](bug-rules-8-valid-capture-contended.md),
-[rules-9](bug-rules-9-removed-limit-keeps-usage.md),
 [rules-11](bug-rules-11-close-account-never-returns.md),
 [runner-2](bug-runner-2-outvoted-node-keeps-running.md),
 [safety-1](bug-safety-1-copy-confirms-diverged-replica.md),
@@ -620,6 +621,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-8](bug-sweep-8-verification-batch-exceeds-the-log-queue.md),
 [sweep-9](bug-sweep-9-joining-node-keeps-foreign-entries.md),
 [sweep-10](bug-sweep-10-audit-query-exceeds-the-key-limit.md),
+[sweep-11](bug-sweep-11-checker-omits-states-between-updates.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),

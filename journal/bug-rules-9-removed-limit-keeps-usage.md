@@ -1,6 +1,6 @@
 # rules-9: A period cap that one block removes and adds again keeps its usage
 
-Status: fixed
+Status: fixed, except in a restore from a point that predates rules 6
 
 **Found by** a model that tested 0.5.0.
 

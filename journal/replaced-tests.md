@@ -273,17 +273,17 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 
 ## After `96e4120c`
 
-A model that did not write these changes checked them through `3240475c`, and ran nothing. The verdicts are model-labelled, and the figures are the authors'.
+A model that did not write these changes checked them through `d5a1aa0f`, and ran nothing. The verdicts are model-labelled, and the figures are the authors'.
 It read every hunk that changes an existing test, harness, checker, simulator model or fixture.
 
 ### Weaker
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The simulator's `commit_rate_recovers_after_repeated_stalls` | Runs seeds 0 to 39 instead of seed 0. Each must meet the unchanged bounds on the rate and the gap, and 1.3 sends per payment. The bound of 1.05 applies to their mean. | **Weaker: a fault test's limit changed after it failed,** at 1.147 with the fix of clocks-12. 4 of 32 seeds exceeded 1.05 before that fix, and 7 with it ([resends-1](bug-resends-1-resends-after-repeated-stalls.md)). Stricter for the rate and the gap. |
-| The three expected failures of [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md) | Replaced by one with three new nodes, the same bound of 25%, and a pause of each node; and by an ordinary test of the cache's factor. | **Weaker: the workload changed, and the bug is open.** After the partial fix, two were at their threshold (1,300 MiB against 1,297), and the third depended on luck in eight clusters. Growth without pauses, twelve nodes, and the bound of 5% from the start of an overload have no expected failure now. |
+| The simulator's `commit_rate_recovers_after_repeated_stalls` | Runs seeds 0 to 39 instead of seed 0. Each must meet the unchanged bounds on the rate and the gap, and 1.3 sends per payment. The bound of 1.05 applies to their mean. | **Weaker: a fault test's limit changed after it failed,** at 1.147 with the fix of clocks-12. 4 of 32 seeds exceeded 1.05 before that fix, and 7 with it ([resends-1](bug-resends-1-resends-after-repeated-stalls.md)). Stricter for the rate and the gap. The former bound is now an expected failure over 100 seeds. |
+| The three expected failures of [memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md) | Replaced by one with three new nodes, the same bound of 25%, and two pauses of each node; and by an ordinary test of the cache's factor. | **Weaker: the workload changed, and the bug is open.** After the partial fix, two were at their threshold (1,300 MiB against 1,297), and the third depended on luck in eight clusters. Growth without pauses, twelve nodes, and the bound of 5% from the start of an overload have no expected failure now. |
 | The two `quorum_config_*` tests, `revocation_of_a_token_waits_for_a_majority_of_the_voters`, and the four unit tests of `token_lease.rs` | Replaced by two `confirmed_config_*` tests, because every lease now starts before a barrier (feeds-5). | Stricter about an outdated majority, and most of the tested code is deleted. **Weaker:** no unit test checks that a lease starts before its request, or that a confirmation expires. |
-| The history checker's date of a period | Accepts one more date for an account whose block may have removed all its period limits (rules-9). | **Weaker** by that date, also under rules 5. The executor's models check the exact usage. |
+| The history checker's date of a period | Accepts one more date for an account whose block may have removed all its period limits (rules-9). With several updates in a block, the date may also follow from the fields' old values. | **Weaker** by those dates, also under rules 5, and changed after two seeds failed ([sweep-11](bug-sweep-11-checker-omits-states-between-updates.md)). Rules 6 permit those states. The executor's models check the exact usage. |
 | `batch_that_waits_for_another_is_dropped_with_its_connection` | Unchanged, but a batch that waits for 2 s now gets 429 (relays-4). | **Weaker:** its abandoned batch would wait about 4 s, so the test probably passes without the fix of frames-1. |
 | `test_typescript_call_fails_over_while_it_waits_for_a_connection` | No longer an expected failure of libraries-3, with timeouts of 24 s and 4 s instead of 6 s and 1 s. A second test has a gateway that accepts connections. | **A fault test's timing changed,** so it permits a slower library. The ratio is the same, and the former library still fails. With the former timeouts, the fixed one needed 4 to 5 of its 6 s of CPU time. |
 | `test_partial_refund_of_a_generated_java_client_commits` | The expected failure is replaced by a check of the OpenAPI document (reports-11). | **Weaker:** it sends no request, and the former body with `"legs": []` still gets 400, so a client must be generated again. It covers every schema. |
@@ -305,4 +305,3 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The unit tests of the page budget, the connection table, the planner and `durable_file`; harnesses, fake ledgers and the simulator's restore | New signatures and fields. `durable_file` moved to another crate. | As strict. |
 | The samples of wire protocol 6 | New fields in two answers and four sequencer messages. | That protocol is not released. No sample of a released format changed. |
 | `random_files_get_the_outcomes_of_serial_submission` | For the profile of `global` with read ranges, a mint to an unreadable account is expected to be forbidden (sheets-1). | As strict, with the same seeds: the test requires that such a file applies nothing. |
-| The history checker's period dates | With several updates in a block, the date may also follow from the fields' old values. | Looser, because rules 6 permit those orders ([sweep-11](bug-sweep-11-checker-omits-states-between-updates.md)). Not checked by another model. |
