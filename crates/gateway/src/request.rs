@@ -22,6 +22,9 @@ use crate::submission::IdempotencyKey;
 use crate::token_cache::Caller;
 use crate::{SharedGateway, problem::Problem};
 
+/// Tokio's timers panic on a deadline near the maximum `Instant`.
+const MAX_WAIT: Duration = Duration::from_secs(86_400);
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Header)]
 #[expect(dead_code, reason = "it describes the header that `parse_deadline` reads")]
@@ -103,7 +106,7 @@ fn parse_deadline(headers: &HeaderMap) -> Option<Instant> {
     static NAME: HeaderName = HeaderName::from_static("prefer");
     let values = headers.get_all(&NAME).iter().filter_map(|value| value.to_str().ok());
     let wait = parse_wait(values)?;
-    Instant::now().checked_add(wait)
+    Some(Instant::now() + wait.min(MAX_WAIT))
 }
 
 /// Reads the preference `wait` of RFC 7240, which may also have a fraction. An invalid value is ignored.
@@ -122,6 +125,13 @@ pub(crate) fn count_uri_bytes(uri: &Uri) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn huge_wait_is_capped() {
+        let header = (HeaderName::from_static("prefer"), "wait=9e18".parse().unwrap());
+        let deadline = parse_deadline(&HeaderMap::from_iter([header]));
+        assert_eq!(deadline, Some(Instant::now() + MAX_WAIT));
+    }
 
     #[test]
     fn wait_is_found_among_other_preferences() {
