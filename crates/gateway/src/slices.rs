@@ -4,13 +4,17 @@
 //! let it lengthen every token's blocks. See `journal/http-2-server.md`.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures_util::FutureExt;
 use mergeledger_client::{Client, SubmitResult};
-use mergeledger_types::{OperationTable, PaymentId};
+use mergeledger_types::{MAX_LEG_COUNT, OperationTable, PaymentId};
 use tokio::time::sleep;
 
 use crate::problem::Problem;
@@ -60,6 +64,19 @@ impl BatchProgress {
         }
     }
 
+    /// Ends once the caller has left, and the pending operations of `range` would fit an unsliced batch.
+    /// It has no waker, so it must be polled after each poll of their submission.
+    async fn wait_until_lock_is_unneeded(&self, range: Range<usize>) {
+        wait_until_abandoned().await;
+        poll_fn(|_| {
+            let results = &self.lock_results().results[range.clone()];
+            let pending_count = results.iter().filter(|it| **it == SubmitResult::Unknown).count();
+            let is_small = pending_count * (MAX_LEG_COUNT - 1) <= MAX_UNSLICED_LEG_COUNT;
+            if is_small { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
     /// Submits nothing after the timeout of a slice. Nor after its caller has left, because the
     /// caller's retry waits for the same lock.
     async fn submit_slices(
@@ -83,7 +100,17 @@ impl BatchProgress {
                 slice.push_from(&operations, index);
                 if count_extra_legs(&slice) >= SLICE_LEG_COUNT || index + 1 == operations.len() {
                     let offset = index + 1 - slice.len();
-                    self.submit_slice(client, std::mem::take(&mut slice), offset).await;
+                    let mut submission =
+                        pin!(self.submit_slice(client, std::mem::take(&mut slice), offset));
+                    tokio::select! {
+                        biased;
+                        () = &mut submission => {}
+                        () = self.wait_until_lock_is_unneeded(offset..index + 1) => {
+                            drop(guard);
+                            submission.await;
+                            break;
+                        }
+                    }
                     if !self.has_known_result(offset)
                         || wait_until_abandoned().now_or_never().is_some()
                     {
