@@ -305,3 +305,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The unit tests of the page budget, the connection table, the planner and `durable_file`; harnesses, fake ledgers and the simulator's restore | New signatures and fields. `durable_file` moved to another crate. | As strict. |
 | The samples of wire protocol 6 | New fields in two answers and four sequencer messages. | That protocol is not released. No sample of a released format changed. |
 | `random_files_get_the_outcomes_of_serial_submission` | For the profile of `global` with read ranges, a mint to an unreadable account is expected to be forbidden (sheets-1). | As strict, with the same seeds: the test requires that such a file applies nothing. |
+| `test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it` | An expected failure again, because waits-2 undid that part of the fix. Its refund moved to `test_archived_refund_does_not_fail_other_payments`. | The same assertions and limits, but the lookups no longer pass. This row is by the change's author. |

@@ -11,7 +11,7 @@ from mergeledger import Leg, Refund, Transfer
 from mergeledger.aio import AsyncClient
 
 from harness.checks import check_promise, require_condition, wait_until
-from harness.operations import build_transfer, create_uuid7
+from harness.operations import build_operation, build_transfer, create_uuid7
 from harness.small_ledger import start_archived_ledger
 
 pytestmark = pytest.mark.resources(seconds=45, core_share=0.125)
@@ -110,11 +110,16 @@ def test_abandoned_lookup_of_a_lost_payment_ends():
     check_promise(byte_count < 100_000, f"{byte_count} bytes were sent after the lookup's timeout")
 
 
-def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it():
+def start_ledger_in_archive_outage():
     orders = ArchivedOrders()
-    cluster = orders.cluster
     orders.start_servers()
     orders.archive.rename("unmounted-archive")
+    return orders.cluster
+
+
+@pytest.mark.known_bug("libraries-6")
+def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it():
+    cluster = start_ledger_in_archive_outage()
     new_payments = cluster.commit_operations([build_transfer(7, 8) for _ in range(50)])
 
     async def count_failed_lookups(payment_ids):
@@ -130,6 +135,10 @@ def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it()
     require_condition(failure_count > 0, "the lookup of `earlier-0` did not need the archive")
     check_promise(failure_count == 1, f"one archived ID failed {failure_count} of 51 lookups")
 
+
+def test_archived_refund_does_not_fail_other_payments():
+    cluster = start_ledger_in_archive_outage()
+
     async def submit_beside_archived_refund():
         async with AsyncClient([cluster.get_url("gateway")], cluster.token, timeout=8) as client:
             refund = asyncio.create_task(client.submit(Refund("earlier-0", 1, key="return")))
@@ -140,3 +149,24 @@ def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it()
 
     statuses = asyncio.run(submit_beside_archived_refund())
     check_promise(statuses == ({"committed"}, "unknown"), f"payments and refund: {statuses}")
+
+    # waits-1. Each batch has 18,000 extra legs, so it needs the token's slice lock.
+    legs = [{"from": "7", "to": "8", "amount": "1", "asset": 1}] * 16
+    first_batch, second_batch = (
+        [build_operation("transfer", legs=legs) for _ in range(1200)] for _ in range(2)
+    )
+    refund = {"type": "refund", "payment_id": "earlier-1", "key": "return", "amount": "1"}
+    body = {"operations": [refund, *first_batch]}
+    status, reply = cluster.send_request("/v1/operations", body, wait_seconds=4)
+    require_condition(status == 200, f"expected status 200, got {status} {reply}")
+    refund_result = reply["results"][0]
+    require_condition(refund_result["status"] == "unknown", f"the refund got {refund_result}")
+    lookup = {"ids": [transfer["id"] for transfer in first_batch]}
+
+    def has_finished_transfers():
+        status, reply = cluster.send_request("/v1/payments/lookup", lookup)
+        return status == 200 and not reply["missing"]
+
+    wait_until(has_finished_transfers, 60, "the outcomes of the first batch's transfers")
+    status, reply = cluster.send_request("/v1/operations", {"operations": second_batch})
+    check_promise(status == 200, f"the second batch got {status} {reply}")

@@ -5,7 +5,7 @@ use std::future::ready;
 use axum::response::Response;
 use futures_util::FutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use mergeledger_client::{AccountsAtBlock, Client, ClientError, Consistency, Rejection};
+use mergeledger_client::{AccountsAtBlock, ClientError, Consistency, Rejection};
 use mergeledger_schema::OperationId;
 use mergeledger_schema::request::{
     AccountLookupRequest, Lookup, PaymentLookupRequest, parse_account_lookup, parse_payment_lookup,
@@ -14,7 +14,7 @@ use mergeledger_schema::response::{
     AccountListResponse, BalanceListResponse, PaymentLookupResponse,
 };
 use mergeledger_types::AccountId;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::body_budget::{MemoryPermit, PoolKind};
 use crate::limits::MAX_LOOKUP_ID_COUNT;
@@ -22,9 +22,6 @@ use crate::openapi::BatchLookupProblems;
 use crate::reads::ReadConsistency;
 use crate::request::{ApiRequest, WaitHeader};
 use crate::{SharedGateway, problem::Problem};
-
-/// A lookup with a deadline is split after this part of its time.
-const UNSPLIT_TIME_DIVISOR: u32 = 4;
 
 /// Get many accounts at one block
 #[utoipa::path(
@@ -91,33 +88,30 @@ pub(crate) async fn look_up_payments(mut request: ApiRequest) -> Result<Response
     let lookup = parse_payment_lookup(&body.text)?;
     let consistency = admit_lookup(gateway, &lookup, &mut body.memory_permit).await?;
     let ids = lookup.parse_ids()?;
-    let (client, permit) = (&caller.client, &mut body.memory_permit);
+    let read_ids = |ids| PaymentLookupResponse::read_payments(&caller.client, ids, consistency);
     let list = match request.deadline.filter(|_| ids.len() > 1) {
-        Some(deadline) => read_until_deadline(client, ids, consistency, deadline, permit).await?,
-        None => PaymentLookupResponse::read_payments(client, ids, consistency).await?,
+        Some(deadline) => {
+            read_until_deadline(ids, read_ids, deadline, &mut body.memory_permit).await?
+        }
+        None => read_ids(ids).await?,
     };
     gateway.budgets.lists.create_json_response(caller.secret_hash, list.encode_json())
 }
 
-/// A node answers a query only when it has resolved every ID. So a lookup that is slow or fails is
-/// replaced with one call per ID, if `permit` has the memory for those.
-async fn read_until_deadline(
-    client: &Client,
+/// One lost ID fails a whole query. So such a lookup is repeated with one call per ID, if `permit` has the
+/// memory for those. A slow lookup is never split, because each call would read the archive by itself.
+async fn read_until_deadline<F: Future<Output = Result<PaymentLookupResponse, ClientError>>>(
     ids: Vec<OperationId>,
-    consistency: Consistency,
+    read_ids: impl Fn(Vec<OperationId>) -> F,
     deadline: Instant,
     permit: &mut MemoryPermit,
 ) -> Result<PaymentLookupResponse, ClientError> {
-    let read_ids = |ids| PaymentLookupResponse::read_payments(client, ids, consistency);
-    let mut lookup = Box::pin(read_ids(ids.clone()));
-    let unsplit_time = deadline.saturating_duration_since(Instant::now()) / UNSPLIT_TIME_DIVISOR;
-    let result = timeout(unsplit_time, &mut lookup).await;
+    let result = Box::pin(read_ids(ids.clone())).await;
     // A call has its future, and about as much again in the client.
-    let split_bytes = 2 * size_of_val(&*lookup) * ids.len();
-    if matches!(result, Ok(Ok(_))) || permit.reserve_bytes(split_bytes).is_err() {
-        return if let Ok(result) = result { result } else { lookup.await };
+    let split_bytes = 2 * size_of::<F>() * ids.len();
+    if !result.as_ref().is_err_and(is_loss) || permit.reserve_bytes(split_bytes).is_err() {
+        return result;
     }
-    drop(lookup);
     let calls = ids.iter().map(|id| read_ids(vec![id.clone()]));
     merge_answers(&ids, collect_results(calls, deadline).await)
 }
@@ -159,11 +153,14 @@ fn merge_answers(
             errors.extend(result.and_then(Result::err));
         }
     }
-    let is_loss = |error: &_| matches!(error, ClientError::Rejected(Rejection::BlocksLost(_)));
     match errors.into_iter().min_by_key(is_loss) {
         Some(error) if list.unanswered.len() == ids.len() => Err(error),
         _ => Ok(list),
     }
+}
+
+fn is_loss(error: &ClientError) -> bool {
+    matches!(error, ClientError::Rejected(Rejection::BlocksLost(_)))
 }
 
 async fn admit_lookup<Id>(
@@ -180,9 +177,30 @@ async fn admit_lookup<Id>(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
     use std::time::Duration;
 
+    use mergeledger_types::PaymentId;
+
     use super::*;
+    use crate::body_budget::BodyBudgets;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_lookup_is_read_once() {
+        let ids = [1, 2].map(|id| OperationId { id: PaymentId(id), text: id.to_string() });
+        let budget = BodyBudgets::default().create_token_budget([0; 32]);
+        let mut permit = budget.create_permit(PoolKind::Lookup);
+        for seconds in [2, 6] {
+            let read_count = Cell::new(0);
+            let read_ids = |_| {
+                read_count.set(read_count.get() + 1);
+                tokio::time::sleep(Duration::from_secs(seconds)).map(|()| Ok(Default::default()))
+            };
+            let deadline = Instant::now() + Duration::from_secs(4);
+            let result = read_until_deadline(ids.to_vec(), read_ids, deadline, &mut permit).await;
+            assert_eq!((result.is_ok(), read_count.get()), (true, 1), "lookup of {seconds} s");
+        }
+    }
 
     async fn collect_after_two_seconds(calls: &[(u64, Result<(), ()>)]) -> Vec<Option<bool>> {
         let calls = calls.iter().map(|&(seconds, result)| {

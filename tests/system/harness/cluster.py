@@ -96,11 +96,13 @@ class Cluster:
         method: str | None = None,
         token: str | None = None,
         key: str | None = None,
+        wait_seconds: float | None = None,
         timeout: float = 90,
     ) -> tuple[int, Any]:
         """Returns the status, which is 0 without a reply, and the decoded JSON or the text."""
         headers = {"Authorization": f"Bearer {token or self.token}"}
         headers |= {"Idempotency-Key": key} if key else {}
+        headers |= {"Prefer": f"wait={wait_seconds}"} if wait_seconds else {}
         text = body if body is None or isinstance(body, str) else json.dumps(body)
         connection = http.client.HTTPConnection("127.0.0.1", self.http_ports[node], timeout=timeout)
         try:
