@@ -1,6 +1,7 @@
 """Faults that the cluster must tolerate, and the commands with which an operator ends them."""
 
 import os
+import shutil
 import time
 from collections import Counter
 
@@ -12,7 +13,7 @@ from harness.disks import fill_tmpfs, mount_image, mount_tmpfs, resize_tmpfs
 from harness.indexers import is_index_current, wait_for_index
 from harness.operations import build_mint, build_transfer
 from harness.programs import allocate_port, read_log, resolve_path, run_program
-from harness.small_ledger import start_small_ledger
+from harness.small_ledger import start_archived_ledger, start_small_ledger
 
 pytestmark = pytest.mark.resources(seconds=30, core_share=0.125)
 
@@ -38,6 +39,51 @@ def test_admin_certificate_with_an_expiry_ends_a_halt():
     result = cluster.run_command(*arguments, profile="operator", check=False)
     check_promise(result.returncode == 0, format_result(result))
     check_promise(cluster.poll_for_commit([1, 2], 30), "no commit 30 s after the declaration")
+
+
+def test_admin_certificate_with_an_expiry_declares_the_archive_gone():
+    """leases-2. Only the clock of node 2 is before the expiry of the certificate `expired`."""
+    clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
+    cluster, archive = start_archived_ledger({1: 0}, node_count=3, clocks=clocks)
+    for name, lifetime in [("operator", "90d"), ("expired", "1d"), ("revoked", "90d")]:
+        options = ["--name", name, "--role", "admin", "--expires-in", lifetime]
+        cluster.run_command("certificate", "issue", *options)
+    cluster.run_command("certificate", "revoke", "revoked")
+    cluster.run_command("backup", "create")
+    cluster.kill_nodes(1, 2, 3)
+    shutil.rmtree(archive)
+    for clock in (clocks[0], clocks[2]):
+        clock.set_offset(2 * DAY_SECONDS)
+    cluster.start_nodes(1, 2, 3)
+    is_waiting = poll_until(lambda: "declare-gone" in str(cluster.get_status()), 60)
+    require_condition(is_waiting, f"the cluster does not await a head: {cluster.get_status()}")
+    for profile in ("expired", "revoked"):
+        arguments = ["--timeout", "2s", "archive", "declare-gone"]
+        result = cluster.run_command(*arguments, profile=profile, check=False)
+        check_promise(result.returncode != 0, f"the {profile} certificate has ended the halt")
+    arguments = ["--timeout", "60s", "archive", "declare-gone"]
+    result = cluster.run_command(*arguments, profile="operator", check=False)
+    check_promise(result.returncode == 0, format_result(result))
+    check_promise(cluster.poll_for_commit([1, 2, 3], 60), "no commit 60 s after the declaration")
+
+
+@pytest.mark.known_bug("leases-4")
+def test_expired_admin_certificate_declares_no_loss_beside_a_slow_clock():
+    """Only the clock of node 2 is before the certificate's expiry."""
+    clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
+    cluster = start_small_ledger({1: 0}, node_count=3, clocks=clocks)
+    options = ["--name", "expired", "--role", "admin", "--expires-in", "1d"]
+    cluster.run_command("certificate", "issue", *options)
+    require_condition(cluster.poll_for_commit([1], 60), "no commit after the certificate's issue")
+    cluster.kill_nodes(1, 2, 3)
+    for clock in (clocks[0], clocks[2]):
+        clock.set_offset(2 * DAY_SECONDS)
+    cluster.start_nodes(1, 2)
+    is_waiting = poll_until(lambda: "node 3" in str(cluster.get_status()["waiting_for"]), 60)
+    require_condition(is_waiting, f"the cluster does not wait for node 3: {cluster.get_status()}")
+    arguments = ["--timeout", "60s", "node", "declare-lost", 3]
+    result = cluster.run_command(*arguments, profile="expired", check=False)
+    check_promise(result.returncode != 0, "the expired certificate has declared a loss")
 
 
 def test_voter_that_is_declared_lost_does_not_halt_a_later_recovery():

@@ -233,6 +233,16 @@ impl Leader {
         {
             return;
         }
+        let timestamp_micros = self.estimated_unix_micros.max(self.state.last_timestamp_micros);
+        // Without cuts, `node` has checked the expiry only against its own clock.
+        if command == AdminCommand::DeclareArchiveGone
+            && self.state.config.certificates.iter().any(|record| {
+                record.get_principal() == principal
+                    && record.get_scope().is_expired(timestamp_micros)
+            })
+        {
+            return;
+        }
         if base_version.is_some_and(|version| self.command_fence.is_outdated(&command, version)) {
             return context.send_message(node, Message::CommandOutdated(id));
         }
@@ -246,7 +256,6 @@ impl Leader {
             self.newly_lost_voters.insert(lost_node);
             self.maintenance_time = MonotonicTime::default();
         }
-        let timestamp_micros = self.estimated_unix_micros.max(self.state.last_timestamp_micros);
         let author = Some(CommandAuthor { name: principal.get_name(), timestamp_micros });
         self.propose_entry(Entry::Command { node, sequence: id.sequence, command, author });
     }
@@ -379,7 +388,7 @@ impl Leader {
         self.newly_lost_voters.retain(|&node| {
             state.membership.voters.iter().any(|it| it.node == node && it.boot_nonce.is_some())
         });
-        // A declared node that runs regains its vote, and then keeps it while it reports.
+        // A declared node that runs regains its vote, which ends the declaration.
         let is_lost = |node| {
             state.lost_nodes.contains(&node)
                 && (self.newly_lost_voters.contains(&node) || reports.is_overdue(context, node))

@@ -36,15 +36,15 @@ impl Revocations {
     }
 }
 
-/// Returns the valid admin certificates whose scope only the cluster's record has. Operators need
+/// Yields the valid admin certificates whose scope only the cluster's record has. Operators need
 /// them to end an outage.
-pub(crate) fn list_scoped_admins(state: &State) -> Vec<CertificateRecord> {
+pub(crate) fn iter_scoped_admins(state: &State) -> impl Iterator<Item = &CertificateRecord> {
     let is_scoped_admin = |record: &&CertificateRecord| {
         record.scope.as_ref().is_some_and(|scope| {
             scope.actions.contains(Action::Admin) && !scope.is_expired(state.last_timestamp_micros)
         }) && !state.config.revoked_certificates.contains(&record.name)
     };
-    state.config.certificates.iter().filter(is_scoped_admin).cloned().collect()
+    state.config.certificates.iter().filter(is_scoped_admin)
 }
 
 #[cfg(test)]

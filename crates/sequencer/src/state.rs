@@ -133,7 +133,7 @@ pub(crate) struct State {
     pub registrations: BTreeMap<NodeId, Registration>,
     pub removing_nodes: BTreeSet<NodeId>,
     pub removed_nodes: BTreeSet<NodeId>,
-    /// Declared lost, and not registered since.
+    /// Declared lost, and neither registered nor promoted to a voter since.
     pub lost_nodes: BTreeSet<NodeId>,
     /// Keeps a delayed repetition of `CreateToken` from restoring a revoked token.
     pub revoked_secret_hashes: BTreeSet<[u8; 32]>,
@@ -247,7 +247,7 @@ impl State {
                     registration.last_command_result = result;
                 }
             }
-            Entry::ChangeMembership(membership) => self.membership = membership.clone(),
+            Entry::ChangeMembership(membership) => self.change_membership(membership),
             Entry::RaiseBallotFloor(ballot) => self.ballot_floor = self.ballot_floor.max(*ballot),
             Entry::Move(shard, step) => self.apply_move_step(*shard, *step),
             Entry::DropNode(node) => self.drop_node(*node),
@@ -312,6 +312,14 @@ impl State {
             "cut {block}: {range:?} does not start at position {next_position}"
         );
         assert!(range.first_position <= range.last_position, "cut {block}: {range:?} is empty");
+    }
+
+    /// A promotion ends a loss declaration, also if the node has not restarted.
+    fn change_membership(&mut self, membership: &Membership) {
+        for learner in self.membership.learners.iter().filter(|it| membership.voters.contains(it)) {
+            self.lost_nodes.remove(&learner.node);
+        }
+        self.membership = membership.clone();
     }
 
     fn register_process(&mut self, node: NodeId, boot_nonce: u64) {

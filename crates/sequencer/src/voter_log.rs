@@ -6,7 +6,7 @@ use mergeledger_types::{BlockNumber, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Member, Membership, list_nodes};
-use crate::revocations::{Revocations, list_scoped_admins};
+use crate::revocations::{Revocations, iter_scoped_admins};
 use crate::state::{Ballot, Entry, LogPosition, State};
 use crate::vacancies::Vacancies;
 
@@ -64,7 +64,7 @@ pub(crate) struct LogSummary {
     pub voter_records: Vec<NodeRecord>,
     /// As of the last entry, which may be committed without this log knowing it.
     pub revocations: Revocations,
-    /// See [`list_scoped_admins`].
+    /// See [`iter_scoped_admins`].
     pub scoped_admins: Vec<CertificateRecord>,
     pub vacancies: Vacancies,
 }
@@ -154,7 +154,7 @@ impl VoterLog {
             member_sets: member_sets.map(<[_]>::to_vec).collect(),
             last_block: final_state.last_block,
             revocations: Revocations::new(&final_state),
-            scoped_admins: list_scoped_admins(&final_state),
+            scoped_admins: iter_scoped_admins(&final_state).cloned().collect(),
             vacancies,
         }
     }

@@ -9,6 +9,7 @@ use crate::consensus::RaftMember;
 use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
 use crate::ownership::require_head_check;
 use crate::recovery::{RecoveredState, has_all_revocations};
+use crate::revocations::iter_scoped_admins;
 use crate::{FoundingPermit, SequencerOutput};
 
 impl Sequencer {
@@ -21,13 +22,17 @@ impl Sequencer {
             || logs.any(|log| log.revocations.contains_principal(principal))
     }
 
-    /// Returns the record of an admin certificate with a scope, from the newest log that this node has
-    /// probed during the current outage.
+    /// Returns the record of an admin certificate with a scope, from the leader's feed, or else from
+    /// the newest log that this node has probed during the current outage.
     pub fn find_scoped_admin(&self, principal: &Principal) -> Option<&CertificateRecord> {
+        let is_match = |record: &&CertificateRecord| record.get_principal() == *principal;
+        if self.has_feed() && self.is_registered() {
+            return iter_scoped_admins(self.follower.get_state()?).find(is_match);
+        }
         let statuses = self.recovery.collect_statuses().into_values();
         let logs = statuses.filter_map(|status| status.log.as_ref());
         let records = &logs.max_by_key(|log| log.get_recency())?.scoped_admins;
-        records.iter().find(|record| record.get_principal() == *principal)
+        records.iter().find(is_match)
     }
 
     /// Returns whether the last update and the probed logs together have every committed revocation.

@@ -162,6 +162,25 @@ fn declaration_of_a_running_voter_does_not_let_a_recovery_omit_it() {
     assert_halted(&mut cluster, "an answer from node 0");
 }
 
+/// leases-3
+#[test]
+fn loss_declaration_ends_when_the_same_process_votes_again() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    cluster.isolate_node(NodeId(0));
+    cluster.run_for(from_secs(3));
+    cluster.execute_command(NodeId(1), AdminCommand::DeclareNodeLost(NodeId(0))).unwrap();
+    cluster.run_for(from_secs(2));
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(5));
+
+    cluster.isolate_node(NodeId(0));
+    cluster.run_for(from_secs(3));
+    cluster.crash_machine(NodeId(1));
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(1));
+    cluster.wait_for_progress(from_secs(10));
+}
+
 /// Node 2 promises, but cannot store the new generation, and later supplies the newest log.
 #[test]
 fn recovery_gives_no_vote_to_a_lost_voter_that_has_returned() {
