@@ -146,6 +146,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
 [leases-1](bug-leases-1-restore-reuses-blocks-of-a-second-generation.md),
+[leases-4](bug-leases-4-expired-admin-declares-a-loss.md),
 [listed-1](bug-listed-1-wrong-search-pays-twice.md),
 [listed-2](bug-listed-2-lost-object-of-deleted-blocks.md),
 [listed-5](bug-listed-5-old-disks-without-a-newer-archive.md),
@@ -161,6 +162,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [resends-1](bug-resends-1-resends-after-repeated-stalls.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
 [scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
+[sweep-12](bug-sweep-12-snapshot-loop-beside-a-dead-sibling.md),
 [tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md).
 
 ### Partly fixed
@@ -183,6 +185,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-21](bug-known-21-second-voter-crash-halts.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
+[libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
 [listed-3](bug-listed-3-cluster-without-its-archive-ignores-seal.md),
 [listed-4](bug-listed-4-restore-from-a-copy-fences-nothing.md),
 [listed-15](bug-listed-15-two-ids-collide-by-chance.md),
@@ -213,6 +216,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [upgrades-2](bug-upgrades-2-empty-node-copies-history-without-actors.md),
 [upgrades-3](bug-upgrades-3-imported-old-refund-is-paid-again.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md),
+[waits-1](bug-waits-1-archived-refund-holds-the-slice-lock.md),
 [window-1](bug-window-1-overload-onset-causes-resends.md).
 
 ### Gone with a withdrawn feature
@@ -398,12 +402,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [leads-4](bug-leads-4-full-destination-blocks-rereplication.md),
 [leads-5](bug-leads-5-token-fetch-timeout-fails-all-http.md),
 [leads-6](bug-leads-6-leadership-alternates-with-slow-voter.md),
+[leases-2](bug-leases-2-expiring-admin-cannot-declare-archive-gone.md),
+[leases-3](bug-leases-3-returned-voter-stays-declared-lost.md),
 [libraries-1](bug-libraries-1-lookup-returns-another-namespace.md),
 [libraries-2](bug-libraries-2-asyncio-client-hangs-after-cancellation.md),
 [libraries-3](bug-libraries-3-typescript-pool-queue-ignores-timeouts.md),
 [libraries-4](bug-libraries-4-idempotency-key-white-space-pays-twice.md),
 [libraries-5](bug-libraries-5-go-error-after-commit.md),
-[libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
 [libraries-7](bug-libraries-7-resend-unknown-refuses-then-commits.md),
 [libraries-8](bug-libraries-8-go-ended-context-is-invalid.md),
 [libraries-9](bug-libraries-9-merged-lookups-share-their-legs.md),
@@ -653,6 +658,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [voters-3](bug-voters-3-full-voter-without-replicas-is-healthy.md),
 [voters-4](bug-voters-4-slow-fsyncs-collapse-admission-window.md),
 [voters-5](bug-voters-5-deleted-spare-file-exits-node.md),
+[waits-2](bug-waits-2-split-lookup-multiplies-archive-reads.md),
+[waits-3](bug-waits-3-huge-wait-aborts-the-node.md),
 [wallet-1](bug-wallet-1-captured-leg-is-not-netted.md),
 [wallet-2](bug-wallet-2-large-family-stalls-its-shard.md),
 [wallet-3](bug-wallet-3-idle-http2-connection-delays-stop.md),
