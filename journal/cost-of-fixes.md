@@ -49,3 +49,18 @@ Commits paused for 4.5, 3.2 and 4.6 s with 0.5.0, and for 5.6, 5.1 and 5.0 s wit
 The record harness of the testers, who are models, ran `5cd07e9a` six times for 120 s: three seeds with three rows, and three with five rows.
 The runs were concurrent, on three cores each, and crossed a month's end. None had a violation, in its record, its audits or its restores.
 Its adapter needed one change, because `SettlementListResponse::read_settlements` now takes a range.
+
+## The fixes of wrong answers and lockouts
+
+[The figures of `c82b373d`](../docs/performance.md#one-machine) replaced these of `d72a111d`, from a faster VM. Each alternated with 0.5.0.
+
+| Load | Sustained | Write p99, ms | Balance read p99, ms | CPU-s/M | 0.5.0: sustained | CPU-s/M |
+| --- | --- | --- | --- | --- | --- | --- |
+| `national`, 750k/s | 3 of 3 | 422, 289, 389 | 61, 60, 62 | 11.7, 12.2, 12.5 | 2 of 3 | 15.1, 14.4, 14.6 |
+| `national`, 300k/s, half over HTTP | 3 of 3 | 281, 279, 281 | 57, 59, 60 | 16.7, 16.7, 17.2 | 0 of 3 | 22.7, 23.2, 23.6 |
+| Its two gateways | | | | 13.7, 13.8, 14.1 | | 84.1, 78.8, 80.1 |
+| `peak`, 1.5M/s, one core per node | 3 of 3 | 373, 332, 371 | | 1.58, 1.34, 1.56 | 2 of 3 | 1.89, 1.28, 1.40 |
+| `contended`, 500k/s, one core per node | 3 of 3 | 342, 336, 328 | | 4.91, 4.53, 4.22 | 3 of 3 | 4.35, 4.41, 4.59 |
+
+Relative to 0.5.0, the nodes' median CPU time went from 0.83 to 0.83 for `national`, from 0.72 to 0.66 with gateways, from 1.11 to 1.03 for `peak`, and from 1.03 to 0.96 for `contended`.
+So no cost shows. The two commits were not compared directly, and a few percent are not excluded. No load has imports, libraries or colliding IDs, whose paths changed most.
