@@ -2,14 +2,13 @@
 //!
 //! Any caller can choose the ID and the `reference` of a settlement for a transfer of its own. So a
 //! record counts only if an earlier release accepted it, and it debits the payees of its parent.
-//! The exception is a settlement, but no parent, that was imported into 0.5.0: see [`is_unscoped_import`].
+//! The exception is a settlement, but no parent, that was imported into 0.5.0: see [`is_import_into_0_5_0`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::future::try_join;
 use mergeledger_protocol::config::ClusterConfig;
-use mergeledger_protocol::rules::RulesVersion;
 use mergeledger_types::{
     AccountId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState, PaymentId,
     PaymentSettlements, Settlement, SettlementAction, StoredOperation,
@@ -275,23 +274,21 @@ async fn find_settlement_records(
     if records.iter().flatten().any(is_later) {
         let config = history.get_current_config().await?;
         for record in &mut records {
-            record.take_if(|stored| is_later(stored) && !is_unscoped_import(stored, &config));
+            record.take_if(|stored| is_later(stored) && !is_import_into_0_5_0(stored, &config));
         }
     }
     Ok(records)
 }
 
-/// Returns whether a credential of `global` without ranges may have submitted `stored` to release 0.5.0.
+/// Returns whether a credential of `global` may have submitted `stored` to release 0.5.0.
 ///
 /// That release counted a lost settlement that was imported after a restore, and replayed its key.
-/// Such a credential can debit any payee, so it gains nothing from a forged record. A backup does
-/// not record when its rules changed, so every restored block qualifies.
-fn is_unscoped_import(stored: &StoredOperation, config: &ClusterConfig) -> bool {
-    let block = stored.outcome.get_block();
-    let is_early = config.get_rules_version(block) < RulesVersion::PROTOCOL_6
-        || config.origin.is_some_and(|origin| block <= origin.restored_block);
+/// A record only affects the legs whose payees it debits. It was stored, so its credential could
+/// empty those accounts, and gains nothing from a forgery.
+fn is_import_into_0_5_0(stored: &StoredOperation, config: &ClusterConfig) -> bool {
     let actor = config.audit_log.actors.find_actor(stored.actor);
-    is_early && actor.is_some_and(|it| !it.scope.has_ranges() && it.scope.namespace.is_global())
+    stored.outcome.get_block() < config.find_protocol_6_block()
+        && actor.is_some_and(|it| it.scope.namespace.is_global())
 }
 
 /// Returns none unless `stored` is a committed transfer.

@@ -107,7 +107,12 @@ impl SettlementRecord {
         match &settlement.action {
             _ if has_caller_data => false,
             SettlementAction::Refund(portions) if portions.is_empty() => {
+                let is_taken = |(index, &remainder): (usize, &u64)| {
+                    remainder == 0
+                        || self.legs.iter().any(|it| it.0 == index && it.1.amount >= remainder)
+                };
                 has_hash(HashedRequest::RefundRemainder)
+                    && remainders.iter().enumerate().all(is_taken)
             }
             SettlementAction::Refund(portions) => {
                 portions.len() == self.legs.len()

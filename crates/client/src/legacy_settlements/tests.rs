@@ -253,14 +253,15 @@ fn create_refunded_history(leg: (u64, u64, u64)) -> (FakeHistory, PaymentId) {
 
 /// upgrades-3.
 #[test]
-fn settlement_that_an_unscoped_credential_imported_into_0_5_0_counts() {
+fn settlement_that_a_global_credential_imported_into_0_5_0_counts() {
     let unscoped = Scope::from(Role::Pay);
     let ranged = Scope { debit_accounts: "100".parse().unwrap(), ..unscoped.clone() };
     let namespaced = Scope { namespace: "shop".to_owned().try_into().unwrap(), ..unscoped.clone() };
     for (block, scope, is_counted) in [
         (49, &unscoped, true),
         (50, &unscoped, false),
-        (49, &ranged, false),
+        (49, &ranged, true),
+        (50, &ranged, false),
         (49, &namespaced, false),
     ] {
         let (mut history, id) = create_refunded_history((HOLDS, 1, 100));
@@ -305,6 +306,16 @@ fn transfer_from_another_account_is_no_settlement() {
 fn transfer_to_another_account_is_not_replayed_as_a_refund() {
     let (history, _) = create_refunded_history((HOLDS, 66, 100));
     assert_eq!(history.match_key(7, SettlementAction::create_refund(None)), Some(false));
+}
+
+/// upgrades-3. The payee of one leg may have forged the record in 0.5.0.
+#[test]
+fn transfer_that_leaves_a_remainder_is_not_replayed_as_its_refund() {
+    for legs in [&[(HOLDS, 1, 100)][..], &[(HOLDS, 1, 100), (66, 1, 99)]] {
+        let mut history = FakeHistory::new(&[(1, HOLDS, 100), (1, 66, 100)]);
+        history.commit_settlement(PAYMENT, HashedRequest::RefundRemainder, legs);
+        assert_eq!(history.match_key(7, SettlementAction::create_refund(None)), Some(false));
+    }
 }
 
 #[test]
