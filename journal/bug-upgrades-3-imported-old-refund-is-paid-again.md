@@ -1,6 +1,6 @@
 # upgrades-3: An old refund that 0.5.0 has imported is paid again after the upgrade
 
-Status: fixed for imports by a credential of `global` without ranges
+Status: fixed
 
 **Found by** the tester `upgrades`, a model, as a regression of the fix of scopes-10 and scopes-11. **Promises:** S1, S3, S4.
 
@@ -8,12 +8,17 @@ Status: fixed for imports by a credential of `global` without ranges
 
 **Cause.** Only a record without an actor counted as an old settlement, and an imported one has the importer's.
 
-**Fix.** A record at a settlement's ID also counts if its block precedes rules 6, and its actor is in `global` and has no ranges. Such a credential can debit any payee, so it gains nothing from a forgery.
+**Fix.** A record at a settlement's ID also counts if its block precedes rules 6, and its actor is in `global`.
 The record must still debit a payee of its parent. Parents and ancestors must still be of an earlier release, so no payer changes.
 
-**What remains.** A record that a credential with ranges imported cannot be told from a tenant's forgery, and does not count. Its key pays again.
-A backup does not record when its rules changed, so after a restore, what an unscoped credential imported into 0.6.0 counts too. That only lowers a remainder by money that the payee has paid.
+The first fix also required a credential without ranges, because an import with ranges cannot be told from a tenant's forgery. The developer `remain`, a model, dropped that condition:
+a record lowers only the remainders of legs whose payees it debits, and a credential that stored it could empty those accounts anyway. 0.5.0 counted it too.
 
-**Cost.** One read of the current configuration for each lookup round that finds a later record at a settlement's ID.
+Two further changes keep such a forgery harmless:
 
-**Test.** `settlement_that_an_unscoped_credential_imported_into_0_5_0_counts`.
+- It could carry the hash of "refund the remainder" and a guessed key, and so answer the refund of all legs as a repeat. A repeat of that request now needs a record that took every remainder, and otherwise gets `id_conflict`.
+- Every restored block used to count as a block of 0.5.0. Restore points now [have the first block of rules 6](bug-rules-9-removed-limit-keeps-usage.md), so a transfer to 0.6.0 does not begin to count after a restore, unless the point predates the upgrade.
+
+**Cost.** One read of the current configuration for each lookup round that finds a later record at a settlement's ID. A payee's forgery in 0.5.0 can occupy a key of its payment, as its own refund could.
+
+**Tests.** `settlement_that_a_global_credential_imported_into_0_5_0_counts` and `transfer_that_leaves_a_remainder_is_not_replayed_as_its_refund`. The import with ranges was not run on processes.
