@@ -92,6 +92,7 @@ struct Process {
     connected_peers: BTreeSet<NodeId>,
     poll_time: Option<Duration>,
     idle_poll_count: u32,
+    has_miscomputed: bool,
     /// The events that came due since the process was paused; `None` while it runs.
     suspended_events: Option<Vec<ProcessEvent>>,
 }
@@ -185,6 +186,7 @@ impl Machine {
             connected_peers: BTreeSet::new(),
             poll_time: None,
             idle_poll_count: 0,
+            has_miscomputed: false,
             suspended_events: None,
         });
         self.schedule_poll(Duration::ZERO, environment);
@@ -343,7 +345,7 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         let mut counters = process.node.get_status().counters;
         // Its wrong blocks may have decided an ID that the committed ones deferred.
-        if self.has_diverged {
+        if self.has_diverged || process.has_miscomputed {
             counters.duplicate_id_count = 0;
         }
         environment.probes.add_node_counters(&counters);
@@ -360,6 +362,7 @@ impl Machine {
         process.poll_time = None;
         let (queues, time) = (&environment.network.queues, environment.get_time());
         process.node.handle_link_backlogs(now, |peer| queues.find_backlog(time, (self.id, peer)));
+        process.has_miscomputed |= self.miscomputation.is_some();
         process.node.set_execution_fault(self.miscomputation.map(Miscomputation::to_fault));
         for input in process.inputs.drain(..) {
             deliver_input(&mut process.node, now, input);

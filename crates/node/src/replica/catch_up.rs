@@ -360,6 +360,14 @@ impl CatchUp {
             }
             progress.failed_request_count += 1;
             self.sibling_index += 1;
+        } else {
+            // The others may recycle the block while a request to a silent sibling times out.
+            let is_responsive = |index: &usize| {
+                !context
+                    .is_peer_silent(siblings[index % siblings.len()], context.limits.fetch_timeout)
+            };
+            let mut indexes = self.sibling_index..self.sibling_index + siblings.len();
+            self.sibling_index = indexes.find(is_responsive).unwrap_or(self.sibling_index);
         }
         // A sibling that is only late may have the blocks, which cost far less than a snapshot.
         let may_have_block = |sibling: &NodeId| {

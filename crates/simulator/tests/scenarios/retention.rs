@@ -102,6 +102,38 @@ fn sibling_retains_no_log_beyond_the_lease_limit() {
     });
 }
 
+/// The siblings recycle a block sooner than a request to the failed one times out.
+#[test]
+fn emptied_node_catches_up_beside_a_failed_sibling() {
+    let create_recycling_parameters = |seed| {
+        let mut parameters = ClusterParameters::new(5, 5, 4, seed);
+        parameters.genesis.block_interval = Duration::from_millis(5);
+        let limits = &mut parameters.limits;
+        (limits.log_segment_bytes, limits.retained_log_bytes) = (4 << 10, 0);
+        (limits.leased_log_bytes, limits.fetch_timeout) = (0, Duration::from_secs(4));
+        limits.max_checkpoint_interval = Duration::from_millis(200);
+        parameters
+    };
+    timer_cuts::run_custom_scenario(create_recycling_parameters, |ledger| {
+        let (failed_node, emptied_node) = (NodeId(4), NodeId(5));
+        ledger.cluster.apply_to_node(failed_node, NodeAction::CutPower);
+        ledger.cluster.apply_to_node(emptied_node, NodeAction::EmptyDisk);
+        ledger.run_load(Duration::from_secs(2));
+        ledger.cluster.apply_to_node(emptied_node, NodeAction::Start);
+        ledger.run_load(Duration::from_secs(10));
+        let count_snapshots = |cluster: &Cluster| {
+            cluster.get_status(emptied_node).unwrap().counters.installed_snapshot_count
+        };
+        let snapshot_count = count_snapshots(&ledger.cluster);
+        ledger.run_load(Duration::from_secs(5));
+        assert_eq!(
+            count_snapshots(&ledger.cluster),
+            snapshot_count,
+            "the node still copies snapshots"
+        );
+    });
+}
+
 /// Each shard that waits for its turn to copy a snapshot keeps requesting the first block.
 #[test]
 fn requests_for_recycled_blocks_do_not_stop_log_recycling() {
