@@ -36,9 +36,9 @@ the new response, and a Raft snapshot carries the ancestry in a field of its mes
 
 **Rejected.** Comparing a node's newest stored block with the end of its marker's generation: with a full disk the marker lags, and a correct node would be refused.
 
-**Limits.** Each is the same on disk as a merely old directory, so the sequencer accepts it. Only the shards' digests can then tell.
+**Limits.** Each is the same on disk as a merely old directory, so the sequencer accepts it. The shards' digests can tell only if both have the same block.
 
-- The copy was made from the stopped cluster, ran without some voters so that the others are no majority, and the cluster has not run since.
+- The copy was made from the stopped cluster, one of whose voters was already declared lost, and the cluster has not run since ([release-1](bug-release-1-copy-with-vacant-seat-replaces-ledger.md)).
 - The copy's generation is older than the first one that the cluster's ancestry has, which starts with 0.4.0, and it ended at a lower index.
 
 **Without the fix.** Without the ancestry, one test of `copies.rs` has a node serve from the copy. Three others fail without the check for an unknown generation.

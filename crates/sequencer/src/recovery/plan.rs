@@ -89,11 +89,32 @@ impl<'a> VoterView<'a> {
     /// Yields the voters that have not answered, and may have entries that the others lack.
     fn iter_awaited_voters(&self, statuses: &Statuses) -> impl Iterator<Item = NodeId> {
         let mut voters = self.collect_voters();
-        if let Some((_, log)) = self.newest_log {
+        if let Some((_, log)) = self.newest_log
+            && !are_vacancies_disputed(statuses, log)
+        {
             voters.retain(|node| !log.vacancies.certain.contains(node));
         }
         filter_awaited_nodes(statuses, voters)
     }
+}
+
+/// Returns whether the vacant seats of `log` form a majority with voters whose earlier generations
+/// lack a vacancy. That majority may have committed entries, if `log` is from a copy of the cluster
+/// or from an abandoned recovery.
+fn are_vacancies_disputed(statuses: &Statuses, log: &LogSummary) -> bool {
+    let is_vacant = |node: &NodeId| log.vacancies.certain.contains(node);
+    let is_disputing = |node: &NodeId| {
+        let other_log = statuses.get(node).and_then(|status| status.log.as_ref());
+        !is_vacant(node)
+            && other_log.is_some_and(|other_log| {
+                other_log.last_position.generation < log.last_position.generation
+                    && !other_log.vacancies.possible.is_superset(&log.vacancies.certain)
+            })
+    };
+    log.voter_sets.iter().any(|voters| {
+        let count = voters.iter().filter(|node| is_vacant(node) || is_disputing(node)).count();
+        voters.iter().any(is_disputing) && is_majority(count, voters.len())
+    })
 }
 
 /// Returns whether `statuses` include a log with every committed revocation. `known_voters` apply
@@ -286,6 +307,7 @@ fn check_markers(
 /// Detects a generation that a copy of the cluster has started, even from the end of the cluster's
 /// log. Each member with a boot nonce has promised its ballot on disk or stored its log, unless its
 /// disk was stalled. So if a majority has only older data, that or `log` is from a wrong directory.
+/// A copy that ran without a voter has vacated its seat, so a disputed vacancy counts too.
 fn check_generation_is_known(
     statuses: &Statuses,
     witnesses: &Witnesses,
@@ -302,8 +324,10 @@ fn check_generation_is_known(
             && (status.promised_ballot < generation
                 || origin.is_some_and(|origin| origin.promised_ballots.excludes_ballot(generation)))
     };
+    let is_disputed = are_vacancies_disputed(statuses, log);
     let is_unaware = |member: &&Member| {
-        member.boot_nonce.is_some()
+        (member.boot_nonce.is_some()
+            || (is_disputed && log.vacancies.certain.contains(&member.node)))
             && origin.is_none_or(|origin| !origin.ancestry.stalled_voters.contains(&member.node))
             && has_only_older_data(member.node)
     };

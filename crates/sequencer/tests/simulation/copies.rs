@@ -92,6 +92,57 @@ fn directory_of_a_copy_of_the_stopped_cluster_is_refused() {
     }
 }
 
+/// release-1
+#[test]
+fn directory_of_a_copy_that_ran_without_a_voter_is_refused() {
+    let [foreign_node, other_node, omitted_node] = [0, 1, 2].map(NodeId);
+    for has_later_commits in [false, true] {
+        let mut cluster = Cluster::launch(&create_genesis(3, 3, 2));
+        cluster.crash_machine(other_node);
+        let mut copy = create_copy(&mut cluster);
+        if has_later_commits {
+            cluster.wait_for_progress(from_secs(3));
+        }
+        cluster.crash_all_machines();
+        [foreign_node, other_node].into_iter().for_each(|node| copy.start_process(node));
+        copy.run_for(from_secs(1));
+        copy.execute_command(foreign_node, AdminCommand::DeclareNodeLost(omitted_node)).unwrap();
+        copy.wait_for_progress(from_secs(10));
+        copy.run_for(from_secs(3));
+        let foreign_disk = copy_disks(&copy).remove(&foreign_node).unwrap();
+
+        let own_disk = cluster.get_machine(foreign_node).disk.clone();
+        cluster.replace_disk(foreign_node, foreign_disk);
+        cluster.checker.foreign_node = Some(foreign_node);
+        [foreign_node, other_node].into_iter().for_each(|node| cluster.start_process(node));
+        assert_halted(&mut cluster, "an answer from node 2");
+        cluster.start_process(omitted_node);
+        assert_halted(&mut cluster, "from a copy of the cluster");
+
+        cluster.replace_disk(foreign_node, own_disk);
+        cluster.checker.foreign_node = None;
+        cluster.start_process(foreign_node);
+        cluster.wait_for_progress(from_secs(2));
+    }
+}
+
+/// On disk, this equals a copy's directory beside two right ones, so only an operator can tell.
+#[test]
+fn repeated_loss_declaration_accepts_a_disk_from_before_the_first() {
+    let [old_node, other_node, lost_node] = [0, 1, 2].map(NodeId);
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 2));
+    let old_disk = copy_disks(&cluster).remove(&old_node).unwrap();
+    for disk in [None, Some(old_disk)] {
+        cluster.crash_all_machines();
+        disk.into_iter().for_each(|disk| cluster.replace_disk(old_node, disk));
+        [old_node, other_node].into_iter().for_each(|node| cluster.start_process(node));
+        assert_halted(&mut cluster, "an answer from node 2");
+        cluster.execute_command(other_node, AdminCommand::DeclareNodeLost(lost_node)).unwrap();
+        cluster.wait_for_progress(from_secs(10));
+        cluster.run_for(from_secs(3));
+    }
+}
+
 #[test]
 fn directory_of_a_copy_is_refused_after_promises_of_higher_ballots() {
     let mut cluster = Cluster::launch(&create_genesis(3, 3, 2));
