@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The end of the year 9999.
 const MAX_TIME_SECONDS: u64 = 253_402_300_799;
+/// The highest block that an object's name can have.
+pub(crate) const MAX_BLOCK: BlockNumber = BlockNumber(999_999_999_999);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -152,8 +154,8 @@ impl RestorePoint {
     pub(crate) fn advance_last_cut(&mut self, block: BlockNumber, timestamp_micros: u64) {
         let block_count = block.0.saturating_sub(self.last_cut_block.0);
         if block_count > 0 {
-            let elapsed_micros = block_count * self.block_interval.as_micros() as u64;
-            self.clock_micros = self.clock_micros.map(|micros| micros + elapsed_micros);
+            let elapsed_micros = block_count.saturating_mul(self.block_interval.as_micros() as u64);
+            self.clock_micros = self.clock_micros.map(|it| it.saturating_add(elapsed_micros));
             (self.last_cut_block, self.last_cut_micros) = (block, timestamp_micros);
         }
     }
@@ -220,7 +222,13 @@ impl BackupObjects<'_> {
     }
 
     pub fn read_point(self, name: PointName) -> anyhow::Result<RestorePoint> {
-        self.read_value(&self.format_point_name(name))
+        let name = self.format_point_name(name);
+        let point: RestorePoint = self.read_value(&name)?;
+        ensure!(
+            point.last_cut_block <= MAX_BLOCK,
+            CorruptObject::new(&name, "last_cut_block has over 12 digits")
+        );
+        Ok(point)
     }
 
     /// The state only saves requests, so a missing or corrupt one counts as the default.

@@ -17,7 +17,7 @@ use mergeledger_types::{BlockNumber, DecidedBlock, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::objects::{BackupObjects, parse_block};
+use crate::objects::{BackupObjects, MAX_BLOCK, parse_block};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TailName {
@@ -116,8 +116,15 @@ impl BackupObjects<'_> {
 impl TailName {
     pub fn read_directory(&self, archive: &Archive) -> anyhow::Result<TailDirectory> {
         let bytes = archive.read_range(&self.object_name, 0..self.directory_bytes.into())?;
-        extensible::decode(verify_object_trailer(&self.object_name, &bytes)?)
-            .map_err(|error| self.create_corruption_error(error))
+        let directory: TailDirectory =
+            extensible::decode(verify_object_trailer(&self.object_name, &bytes)?)
+                .map_err(|error| self.create_corruption_error(error))?;
+        let is_well_formed =
+            |it: &Section| *it.blocks.end() <= self.last_block && it.extent.start <= it.extent.end;
+        if directory.last_cut_block > MAX_BLOCK || !directory.sections.iter().all(is_well_formed) {
+            return Err(self.create_corruption_error("its directory is inconsistent"));
+        }
+        Ok(directory)
     }
 
     pub fn read_section(

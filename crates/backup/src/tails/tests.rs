@@ -7,8 +7,10 @@ use mergeledger_node::{BackupSource, TailReplica};
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveState, ShardArchive};
 use mergeledger_protocol::config::{Asset, ClusterConfig, NodeRecord};
 use mergeledger_protocol::cut::Cut;
+use mergeledger_protocol::extensible;
 use mergeledger_storage::{
-    ArchiveTask, ExpectedMarkers, MemoryDisk, ShardStore, Store, create_archive_marker,
+    ArchiveTask, ExpectedMarkers, MemoryDisk, ShardStore, Store, append_object_trailer,
+    create_archive_marker,
 };
 use mergeledger_types::{
     ActorId, AssetId, Body, ClusterId, Lineage, NodeId, Operation, PaymentId, ShardCount,
@@ -246,6 +248,39 @@ fn restorable_block_precedes_a_tail_with_any_corrupt_byte_or_truncation() {
     let plan = ledger.create_plan(first_block);
     let history = plan.get_history(&ledger.archive, ShardId(0)).unwrap();
     assert!(history.read_blocks(first_block..=first_block).unwrap().next().unwrap().is_err());
+}
+
+#[test]
+fn impossible_blocks_under_a_correct_checksum_count_as_corruption() {
+    let mut ledger = TestLedger::new();
+    ledger.run_blocks(10, ALL_NODES);
+    let (name, original) = ledger.list_tails().directories.pop_first().unwrap();
+    let path = ledger.directory.path().join(&name.object_name);
+    let bytes = fs::read(&path).unwrap();
+    for has_wrong_section in [false, true] {
+        let mut directory: TailDirectory =
+            extensible::decode(&extensible::encode(&original)).unwrap();
+        match has_wrong_section {
+            true => directory.sections[0].blocks = BlockNumber(2)..=name.last_block + 1,
+            false => directory.last_cut_block = BlockNumber(u64::MAX),
+        }
+        let content = extensible::encode(&directory);
+        let (prefix, old_size) = name.object_name.rsplit_once('-').unwrap();
+        let size = append_object_trailer("", content.clone()).len();
+        let new_name = format!("{prefix}-{size}");
+        let body = &bytes[old_size.parse().unwrap()..];
+        let new_path = ledger.directory.path().join(&new_name);
+        fs::write(&new_path, [&append_object_trailer(&new_name, content), body].concat()).unwrap();
+        let errors = ledger.list_tails().unreadable_tails;
+        assert!(errors.iter().any(|it| it.1.contains("inconsistent")), "{errors:?}");
+        fs::remove_file(new_path).unwrap();
+    }
+
+    let point = RestorePoint { last_cut_block: BlockNumber(u64::MAX), ..ledger.point.clone() };
+    ledger.get_objects().delete_point(ledger.point.get_name()).unwrap();
+    ledger.get_objects().write_point(&point).unwrap();
+    let error = ledger.get_objects().read_point(point.get_name()).unwrap_err();
+    assert!(error.to_string().contains("last_cut_block"), "{error}");
 }
 
 #[test]
