@@ -58,7 +58,7 @@ type Burn struct {
 	Memo      string `json:"memo,omitzero"`
 }
 
-// A Sweep moves the balance above Keep, as far as MaxAmount and the accounts' limits allow.
+// A Sweep moves the available balance above Keep, as far as MaxAmount and the accounts' limits allow.
 type Sweep struct {
 	ID        string `json:"id"`
 	From      uint64 `json:"from,string"`

@@ -51,7 +51,7 @@ export interface Burn extends Annotations, Omit<Leg, "to"> {
   id: string;
 }
 
-/** Moves the balance above `keep`, as far as `max_amount` and the accounts' limits allow. */
+/** Moves the available balance above `keep`, as far as `max_amount` and the limits allow. */
 export interface Sweep extends Annotations, Omit<Leg, "amount"> {
   type: "sweep";
   id: string;

@@ -22,8 +22,9 @@ impl UnacceptedLoss {
         Self { last_block, reason, remedy }
     }
 
-    pub(crate) fn new_for_other_ledger(last_block: BlockNumber, lineage: Lineage) -> Self {
-        let reason = format!("the restore also ends lineage {lineage}, which has the same money");
+    pub(crate) fn new_for_other_ledgers(last_block: BlockNumber, lineages: &[Lineage]) -> Self {
+        let names = Vec::from_iter(lineages.iter().map(|it| format!("lineage {it}"))).join(" and ");
+        let reason = format!("the restore also ends {names}, with the same money");
         Self { reason, ..Self::new_for_restore(last_block) }
     }
 

@@ -64,13 +64,13 @@ impl RestoreSource {
             return Ok(());
         }
         let heads = Heads { archive: &self.archive, lineage: self.point.lineage };
-        if heads.find_sealed_block(cluster_id)?.is_some_and(|block| block <= self.block) {
-            return match watch.list_discarded_lineages(heads.lineage).first() {
-                Some(&other) => Err(UnacceptedLoss::new_for_other_ledger(self.block, other).into()),
-                None => Ok(()),
-            };
-        }
-        let error = anyhow::Error::new(UnacceptedLoss::new_for_restore(self.block));
+        let is_sealed = heads.find_sealed_block(cluster_id)?.is_some_and(|it| it <= self.block);
+        let loss = match &watch.list_discarded_lineages(heads.lineage)[..] {
+            [] if is_sealed => return Ok(()),
+            [] => UnacceptedLoss::new_for_restore(self.block),
+            lineages => UnacceptedLoss::new_for_other_ledgers(self.block, lineages),
+        };
+        let error = anyhow::Error::new(loss);
         Err(self.tail_errors.iter().cloned().fold(error, anyhow::Error::context))
     }
 

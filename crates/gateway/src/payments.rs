@@ -77,7 +77,8 @@ pub(crate) async fn get_payment(request: ApiRequest) -> Result<Json<PaymentRespo
     match list.payments.pop() {
         Some(payment) => Ok(Json(payment)),
         None => {
-            let detail = "the ID has no outcome yet, which is not a refusal; resend or cancel it";
+            let detail = "the ID has no outcome yet, which is not a refusal; resend or cancel it in \
+                          the namespace of its submission";
             Err(Problem::new(StatusCode::NOT_FOUND, "payment_not_found", detail))
         }
     }

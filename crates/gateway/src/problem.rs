@@ -154,6 +154,14 @@ impl From<IndexError> for Problem {
 
 impl From<QueryRejection> for Problem {
     fn from(rejection: QueryRejection) -> Self {
-        Self::from_invalid_request(rejection.body_text())
+        // The rejection has the parameter's name only in its text.
+        let text = rejection.body_text();
+        let cause = text.split_once(": ").map_or("", |parts| parts.1);
+        let error = match cause.strip_suffix('`').and_then(|cause| cause.split_once(" `")) {
+            Some((message @ ("missing field" | "duplicate field"), name)) => Some((name, message)),
+            _ => cause.split_once(": "),
+        }
+        .map(|(name, message)| FieldError::new(name, message));
+        error.map_or_else(|| Self::from_invalid_request(text), Self::from)
     }
 }

@@ -13,6 +13,7 @@ import urllib3
 from mergeledger._backend import AttemptError, Backend, Response
 from mergeledger.errors import ApiError, CertificateError, UnavailableError
 
+_MAX_FAILURE_BYTES = 400
 _FIRST_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
 _PARTIAL_REPLY_TIME_RATIO = 0.8
@@ -119,6 +120,8 @@ class Transport:
                         return fields
                     except ValueError as error:
                         failure += f", in a malformed reply: {error}"
+                else:
+                    failure += f": {response.data[:_MAX_FAILURE_BYTES].decode(errors='replace')}"
                 attempts.may_apply |= response.status not in _UNSUBMITTED_STATUSES
                 retry_times[url_index] = time.monotonic() + _parse_retry_delay(response)
             # An error status may not be the gateway's fault, so it moves only this call.

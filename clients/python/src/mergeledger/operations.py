@@ -141,7 +141,7 @@ class Burn(Operation):
 
 @dataclass(frozen=True)
 class Sweep(Operation):
-    """Moves the balance above `keep`, as far as `max_amount` and the accounts' limits allow.
+    """Moves the available balance above `keep`, as far as `max_amount` and the limits allow.
 
     The result has the `amount`, which may be 0. It needs the role admin.
     """

@@ -50,8 +50,8 @@ fn configure_s3(
 ) -> Result<AmazonS3Builder, String> {
     let has_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
     if !has_keys && !location.uses_instance_credentials {
-        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or append \
-                    ?credentials=instance to use the role of the machine or container"
+        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or add the URL parameter \
+                    credentials=instance to use the role of the machine or container"
             .to_owned());
     }
     if let Some(endpoint) = &location.endpoint {

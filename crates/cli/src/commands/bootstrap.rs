@@ -22,13 +22,13 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
     let lineage = deployment.bootstrap_cluster(&profile, timeout, target.as_ref()).await?;
     let (mut value, mut text) =
         (json!({"lineage": lineage}), format!("founded the ledger of lineage {lineage}"));
-    if target.is_some()
+    if let Some(target) = &target
         && let config = options.connect_client().await?.get_current_config().await?
         && let Some(origin) = &config.origin
     {
         value["restored_block"] = json!(origin.restored_block);
         value["restored_lineage"] = json!(origin.lineage);
-        text = format!("{text}\n{}", describe_origin(origin));
+        text = format!("{text}\n{}", describe_origin(origin, target));
     }
     print_result(options, &value, text)?;
     Ok(ExitStatus::Success)

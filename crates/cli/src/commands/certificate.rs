@@ -71,8 +71,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
                 "--valid-for must be above 0 and at most 730d, got {lifetime:?}"
             );
             let deployment = deployment.resolve_deployment(options);
-            let authority =
-                deployment.load_authority(options.load_profile()?.credentials.cluster_id)?;
+            let authority = match options.profile {
+                Some(_) => {
+                    deployment.load_authority(options.load_profile()?.credentials.cluster_id)?
+                }
+                None => deployment.read_authority()?,
+            };
             if files.is_empty() {
                 files = deployment.list_renewable_files(&authority);
             }
@@ -100,6 +104,12 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let config = client.get_config().await?;
             let is_revoked = config.revoked_certificates.contains(&name);
             ensure!(!is_revoked, "the name {name:?} is revoked; choose another");
+            // The sequencer compares only the scopes, and must still replay the logs of earlier releases.
+            let is_name_used = config.certificates.iter().any(|it| it.name == name);
+            ensure!(
+                !is_name_used || config.certificates.contains(&record),
+                "certificate {name:?} exists with another role or scope; choose another name"
+            );
             let authority = deployment.load_authority(config.cluster_id)?;
             let mut profile = create_profile(&authority, &config, &record.get_principal(), &hosts)?;
             profile.lineage = deployment.load_lineage()?;

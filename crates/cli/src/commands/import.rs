@@ -40,7 +40,7 @@ pub enum Arguments {
 pub struct FileArguments {
     /// CSV with a header row, or JSON Lines
     file: PathBuf,
-    /// List the invalid rows, the rows that would be refused and the totals per asset, and apply nothing
+    /// List the first 100 invalid or refused rows and the totals per asset, and apply nothing; --results gets all rows
     #[arg(long)]
     dry_run: bool,
     /// Where to write each row's result; JSON Lines if named *.jsonl [default: FILE.results.csv]

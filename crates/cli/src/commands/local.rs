@@ -51,7 +51,10 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             if indexer || cluster.manifest.indexer.is_some() {
                 cluster.start_indexer(startup_timeout).await?;
             }
-            let restore_text = origin.map(|origin| describe_origin(&origin) + "\n\n");
+            let target = cluster.manifest.restore_target.as_ref();
+            let restore_text = origin
+                .zip(target)
+                .map(|(origin, target)| describe_origin(&origin, target) + "\n\n");
             let text = restore_text.unwrap_or_default() + &format_manifest(&cluster.manifest);
             print_result(options, &cluster.manifest, text)?;
         }
@@ -72,7 +75,7 @@ fn format_manifest(manifest: &Manifest) -> String {
         table.add_row([&"indexer", &indexer.pid, &"-", &indexer.log_file.display()]);
     }
     format!(
-        "{table}\nThe cluster serves asset 1 (XTS). To use it:\n  \
+        "{table}\nThe cluster is serving. To use it:\n  \
          export MERGELEDGER_PROFILE={}\n  \
          export TOKEN=$(cat {})    # for HTTP",
         manifest.profile.display(),

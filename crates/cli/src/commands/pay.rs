@@ -51,7 +51,7 @@ pub struct SweepArguments {
     /// The account to credit
     #[arg(long, value_name = "ACCOUNT", value_parser = parse_account_id)]
     to: AccountId,
-    /// The balance to leave, in minor units
+    /// The available balance to leave, in minor units
     #[arg(long, value_name = "AMOUNT", default_value = "0", allow_negative_numbers = true)]
     #[arg(value_parser = parse_integer::<u64>)]
     keep: u64,

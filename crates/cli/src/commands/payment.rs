@@ -64,7 +64,8 @@ async fn print_payment(options: &GlobalOptions, client: &Client, id: OperationId
     let (name, text) = (id.text.escape_debug().to_string(), id.text.clone());
     let lookup = PaymentLookupResponse::read_payments(client, vec![id], Consistency::Current);
     let Some(response) = lookup.await?.payments.pop() else {
-        let advice = "this is not a refusal; resend it, or run `mergeledger payment cancel`";
+        let advice = "this is not a refusal; resend it, or run `mergeledger payment cancel`, in the \
+                      namespace of its submission";
         let response = ResultResponse::from_status(Some(text), Status::Unknown);
         print_result(options, &response, format!("{name}: no outcome yet; {advice}"))?;
         return Ok(ExitStatus::Unknown);
@@ -86,6 +87,7 @@ async fn print_payment(options: &GlobalOptions, client: &Client, id: OperationId
         HoldStatus::Expired => "expired".to_owned(),
     }));
     lines.extend(response.settled_payment_id.as_ref().map(|id| format!("settles {id}")));
+    lines.extend(response.actor.as_ref().map(|actor| format!("actor {}", actor.escape_debug())));
     lines.extend(response.uuid.as_ref().map(|uuid| format!("stored as {uuid}")));
     print_result(options, &response, lines.join("\n  "))?;
     Ok(ExitStatus::Success)

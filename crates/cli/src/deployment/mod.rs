@@ -185,14 +185,17 @@ impl Deployment {
     }
 
     pub fn load_authority(&self, cluster_id: ClusterId) -> anyhow::Result<CertificateAuthority> {
+        let (authority, path) = (self.read_authority()?, self.get_authority_path());
+        ensure!(authority.cluster_id == cluster_id, "{} is of another cluster", path.display());
+        Ok(authority)
+    }
+
+    pub fn read_authority(&self) -> anyhow::Result<CertificateAuthority> {
         let path = self.get_authority_path();
         let text = std::fs::read_to_string(&path).with_context(|| {
             format!("cannot read {}; pass --deployment with the output of `init`", path.display())
         })?;
-        let authority: CertificateAuthority =
-            parse_secret_toml(&text).map_err(|message| anyhow!("{}: {message}", path.display()))?;
-        ensure!(authority.cluster_id == cluster_id, "{} is of another cluster", path.display());
-        Ok(authority)
+        parse_secret_toml(&text).map_err(|message| anyhow!("{}: {message}", path.display()))
     }
 }
 

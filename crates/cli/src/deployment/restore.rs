@@ -234,7 +234,7 @@ async fn can_inherit_history(
     Ok(deletes_local_history && is_compatible)
 }
 
-pub fn describe_origin(origin: &Origin) -> String {
+pub fn describe_origin(origin: &Origin, target: &RestoreTarget) -> String {
     let Origin { lineage, restored_block, base_block, .. } = origin;
     let warning = match origin.inherits_history {
         true => {
@@ -242,9 +242,10 @@ pub fn describe_origin(origin: &Origin) -> String {
         }
         false => "",
     };
+    let loss = target.accepted_last_block.map_or("", |_| "; any later outcome is lost");
     format!(
-        "Restored lineage {lineage} through block {restored_block}; any later outcome is lost. New \
-         blocks start at {}.{warning}",
+        "Restored lineage {lineage} through block {restored_block}{loss}. New blocks start at \
+         {}.{warning}",
         *base_block + 1
     )
 }

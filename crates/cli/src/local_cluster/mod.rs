@@ -52,7 +52,7 @@ pub struct Manifest {
     needs_bootstrap: bool,
     /// Kept, so that a start without options continues an interrupted restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    restore_target: Option<RestoreTarget>,
+    pub restore_target: Option<RestoreTarget>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     restored_block: Option<BlockNumber>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -137,6 +137,10 @@ fn certificate_works_only_within_its_role() {
         cluster.run_json(&format!("certificate issue --name test-{role} --role {role}"));
         assert_certificate_has_role(&cluster, &format!("test-{role}"), role);
     }
+    cluster.run_json("certificate issue --name test-pay --role pay --output second.toml");
+    let text =
+        cluster.run_text("certificate issue --name test-pay --role admin --output third.toml", 1);
+    assert!(text.contains("exists with another role"), "{text}");
 }
 
 #[test]

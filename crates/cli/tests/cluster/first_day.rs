@@ -100,7 +100,9 @@ fn exit_codes_distinguish_results() {
         ("pay --from 7 --to 8 --amount 1.50", 2, "minor units"),
         ("pay --from 7 --to 8 --amount 9223372036854775808", 2, "amount"),
         ("pay --from 7 --to 8 --amount 340282366920938463463374607431768211456", 2, "range"),
+        ("payment get a", 0, "actor admin"),
         ("payment get b", 4, "not a refusal"),
+        ("payment refund b --key c", 1, "namespace"),
         ("payment cancel b", 0, "cancelled"),
         ("pay --from 7 --to 8 --amount 1 --id b", 3, "cancelled"),
         ("payment cancel a", 3, "too late"),
@@ -123,6 +125,15 @@ fn exit_codes_distinguish_results() {
 
     cluster.run_json("local stop --directory .");
     cluster.run_text("account get 7 --timeout 1s", 1);
+}
+
+#[test]
+fn renewal_needs_no_profile() {
+    let cluster = TestCluster::start("--nodes 1 --shards 1");
+    let profile = cluster.read_file("admin.toml");
+    let mut command = create_command("certificate renew --deployment");
+    assert!(command.arg(cluster.get_directory()).status().unwrap().success());
+    assert_ne!(cluster.read_file("admin.toml"), profile);
 }
 
 #[test]

@@ -49,6 +49,20 @@ fn unknown_query_parameter_is_rejected_on_every_route() {
 }
 
 #[test]
+fn missing_repeated_or_malformed_query_parameter_is_the_field_of_its_error() {
+    let (_cluster, http) = start_cluster();
+    for (route, expected_field) in [
+        ("GET /v1/accounts", "ids"),
+        ("GET /v1/feed?limit=1&limit=2", "limit"),
+        ("GET /v1/accounts/1?min_block=x", "min_block"),
+    ] {
+        let reply = http.send_request(route, None, "");
+        reply.assert_problem(400, "invalid_request");
+        assert_eq!(reply.body["field"], expected_field, "{route}");
+    }
+}
+
+#[test]
 fn body_that_arrives_after_the_revocation_of_its_token_is_rejected() {
     let (cluster, http) = start_cluster();
     let token = cluster.run_json("token create --name minter --role mint")["token"].take();

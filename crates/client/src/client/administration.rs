@@ -128,7 +128,7 @@ impl Client {
 
     /// After success, the cached configuration shows the change. After [`ClientError::Timeout`], the
     /// command may still take effect, but not after a later change of the token, nodes or indexer that it
-    /// concerns. A revoked certificate is rejected everywhere 2 s after the revocation.
+    /// concerns. A revoked certificate gets no ledger data from 2 s after the revocation.
     pub async fn administer(&self, command: AdminCommand) -> Result<(), ClientError> {
         let start_time = Instant::now();
         let mut config = match command {

@@ -115,7 +115,9 @@ impl Archiver {
     pub fn get_status(&self, context: &Context) -> Option<ArchiveStatus> {
         let feed = &context.feed;
         let archived_block = feed.archive.find_complete_block();
-        let lag_block_count = feed.last_block.0.saturating_sub(archived_block.0);
+        // The blocks that a restore has skipped took no time.
+        let base_block = feed.config.origin.map(|origin| origin.base_block).unwrap_or_default();
+        let lag_block_count = feed.last_block.0.saturating_sub(archived_block.max(base_block).0);
         let lacks_setting = self.archive.is_none() && !feed.archive.shards.is_empty();
         let error = (self.errors.find_message())
             .or_else(|| lacks_setting.then(|| NO_ARCHIVE_SETTING.to_owned()));

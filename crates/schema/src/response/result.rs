@@ -155,12 +155,16 @@ pub fn describe_settlement_refusal(reason: RefusalReason) -> &'static str {
             "the payment has the most settlements; a further one must take the whole remainder"
         }
         RefusalReason::PaymentNotFound => {
-            "the payment has no outcome yet, which is not a refusal; resend or cancel it"
+            "the payment has no outcome yet, which is not a refusal; resend or cancel it in the \
+             namespace of its submission"
         }
         RefusalReason::PaymentNotSettleable => {
             "only a committed hold, transfer or capture can be settled, and only a hold voided"
         }
-        RefusalReason::InvalidLeg => "is out of range, or absent although the payment has several",
+        RefusalReason::InvalidLeg => {
+            "is out of range, or absent although the payment has several; a refund selects them \
+             with `legs`"
+        }
         RefusalReason::InvalidPayee => {
             "must differ from the debited account, and equal the payee if the hold binds one"
         }

@@ -31,7 +31,8 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value_t = 5)]
     limit: usize,
 
-    /// Print every node's own records as JSON, instead of the analysis
+    /// Print every node's own records as JSON, instead of the analysis; cut_arrival_micros has an
+    /// arbitrary origin on each node
     #[arg(long, conflicts_with_all = ["slower_than", "limit"])]
     raw: bool,
 }

@@ -71,6 +71,30 @@ fn restore_of_a_sealed_ledger_needs_consent_to_end_another_one() {
     assert!(text.contains("--accept-loss-after"), "{text}");
 }
 
+#[test]
+fn messages_of_a_first_and_a_second_restore_name_only_real_losses() {
+    let origin = start_origin(SMALL_CLUSTER);
+    let (archive, lineage) = (get_archive_path(&origin), get_lineage(&origin));
+    origin.run_json("backup seal");
+    stop_nodes(&origin);
+    let command = format!(
+        "local start --directory . {SMALL_CLUSTER} --restore-from {archive} --archive {archive} \
+         --lineage {lineage}"
+    );
+    let first = TestCluster::create_directory();
+    let text = first.run_text(&command, 0);
+    assert!(text.contains("Restored lineage") && !text.contains("is lost"), "{text}");
+    // The skipped blocks would count as hours.
+    let lag_millis = first.get_node_statuses()[0].archive.as_ref().unwrap().lag_millis;
+    assert!(lag_millis < 600_000, "{lag_millis}");
+    let first_lineage = get_lineage(&first);
+    create_backup(&first);
+    stop_nodes(&first);
+
+    let text = TestCluster::create_directory().run_text(&command, 1);
+    assert!(text.contains(&format!("also ends lineage {first_lineage}")), "{text}");
+}
+
 /// See `journal/bug-seals-1-plain-bootstrap-founds-refused-restore.md`.
 #[test]
 fn nodes_found_a_restored_ledger_only_after_its_own_seal() {
