@@ -135,6 +135,7 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
 | | [independent-check](independent-check.md) | Do sweeps, period caps and committed digests keep their promises? |
+| | [manual-errors](manual-errors.md) | Where was the manual of 0.5.0 wrong, and do its examples still work? |
 | | [changed-promises](changed-promises.md) | Which promises does 0.4.0 state more weakly? |
 | | [cost-of-fixes](cost-of-fixes.md) | What did the fixes of 0.4.0 cost? |
 
