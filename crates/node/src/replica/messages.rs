@@ -1,5 +1,6 @@
 //! Passes each message from a sibling to the role that it addresses, if the replica's phase has it.
 
+use mergeledger_protocol::cut::StreamRange;
 use mergeledger_protocol::peer::{BlockRequest, ReplicaMessage, StreamEntry};
 use mergeledger_types::{BlockNumber, NodeId};
 
@@ -12,7 +13,7 @@ impl Replica {
             return;
         }
         self.record_sibling_progress(from, &message, context);
-        let can_log_entries = self.can_log_entries(context);
+        let can_log_entries = self.can_log_entries(&message, context);
         // Replicas with corrupt history may need each other's blocks before any of them can match.
         let can_serve_repair = self.has_matched()
             || context.has_elapsed(context.feed.watermark_time, context.feed.timing.halt_timeout);
@@ -112,11 +113,20 @@ impl Replica {
     }
 
     /// Without recent cuts, as after a pause, the entries may be a backlog that is long certified.
-    /// One write of all of them would delay the votes for new entries.
-    fn can_log_entries(&self, context: &Context) -> bool {
+    /// One write of all of them would delay the votes for new entries. But the next cut may wait for
+    /// this replica's next block, so that block's entries are no such backlog.
+    fn can_log_entries(&self, message: &ReplicaMessage, context: &Context) -> bool {
+        let is_in_next_block = || {
+            let ReplicaMessage::Entries(entries) = message else { return false };
+            let cut = context.feed.find_cut(self.get_finished_block() + 1);
+            cut.zip(entries.first()).is_some_and(|(cut, entry)| {
+                let ranges = cut.get_shard_ranges(self.id);
+                ranges.iter().flat_map(StreamRange::iter_entry_ids).any(|id| id == entry.id)
+            })
+        };
         !context.is_distant(self.id, self.get_finished_block())
             && !context.log.is_blocked()
-            && (can_report(context) || !context.log.has_long_queue())
+            && (can_report(context) || !context.log.has_long_queue() || is_in_next_block())
     }
 
     fn handle_entries(&mut self, from: NodeId, entries: Vec<StreamEntry>, context: &mut Context) {
