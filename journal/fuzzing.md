@@ -12,10 +12,14 @@ tests edit valid encodings at random; the [fuzz targets](../fuzz/README.md) add 
 - `-malloc_limit_mb` depends on a sanitizer's hooks, and sanitizers need nightly Rust. A global
   allocator that fails above 64 MiB replaces it. The RSS limit alone had missed finding 3, because
   zeroed pages are not resident.
+- MessagePack has no fixed widths, so byte mutations rarely give an extreme integer. The seeds of `backup_object`
+  therefore set each integer of a real node's objects to 0, 2^32 - 1 and 2^64 - 1, and empty each array. Findings 10 and 11
+  came from 7 of those 169 seeds, and none from the few hundred mutations before them.
+- `json_batch` compares the gateway's scanner with `serde_json`, so a different operation fails too.
 
 ## Findings
 
-Each has a regression test. Findings 1 to 4 need malformed content under a correct checksum or from
+Each has a regression test. Findings 1 to 4, 10 and 11 need malformed content under a correct checksum or from
 an authenticated peer. Findings 5 to 7 are reachable with the `read` role; they need far longer
 inputs than libFuzzer generates, and came from reading the request path while writing its target.
 
@@ -30,6 +34,8 @@ inputs than libFuzzer generates, and came from reading the request path while wr
 | 7 | Review | An export's account filter had no limit, and was queued at a fixed cost | It counts towards the key limit |
 | 8 | `archive_object` | A malformed block under correct checksums panicked an export | The read fails |
 | 9 | Review | Unordered spans under a correct checksum could panic the backup audit | They are discarded |
+| 10 | `backup_object` | A tail's section that ends at block 2^32 - 1 took over 1 GiB in `backup verify` | A section must end by the block in its tail's name |
+| 11 | `backup_object` | A last cut of `u64::MAX` in a restore point or a tail overflowed a restore's first block and its time | A block of over 12 digits is corruption |
 
 ## Runs
 
@@ -73,5 +79,7 @@ entry exists. These runs started from the seeds, except those of the two new tar
 - The checksums of log records and of history sections are not recomputed, so the decoders behind
   them see mutated content only in the property tests. No target covers the node's log record
   headers or the sequencer's persisted state.
-- No target covers restore points, the audit's state, ID filters or S3 listings. The node in `peer_frame` is no
+- `backup_object` does not mutate names. A tail whose name, directory and checksum all claim billions of blocks still exhausts the
+  memory of its reader. Its fixture has no seal, checkpoint or inherited history.
+- No target covers the audit's state, ID filters, S3 listings or an import's settlement log. The node in `peer_frame` is no
   follower and has no archive, so it decodes those messages but takes few of their paths.

@@ -9,7 +9,7 @@ use mergeledger_protocol::client::{Request, RequestFrame, Response, ResponseFram
 use mergeledger_protocol::config::{ClusterConfig, NodeRecord};
 use mergeledger_protocol::peer::PeerMessage;
 use mergeledger_protocol::{encode, peer::PeerFrame};
-use mergeledger_storage::{HistoryOptions, MemoryDisk};
+use mergeledger_storage::{HistoryOptions, MemoryDisk, ObjectStore};
 use mergeledger_types::{ClusterId, MonotonicTime, NodeId, Principal, Role};
 
 use crate::samples::*;
@@ -47,7 +47,7 @@ pub fn create_genesis(node_count: u8) -> ClusterConfig {
     ClusterConfig::new(ClusterId(1), records, node_count, SHARD_COUNT, BLOCK_INTERVAL)
 }
 
-fn open_node(node: NodeId, genesis: &ClusterConfig) -> Node {
+fn open_node(node: NodeId, genesis: &ClusterConfig, archive: Option<Arc<dyn ObjectStore>>) -> Node {
     let limits = NodeLimits {
         history: HistoryOptions {
             flush_operation_count: 8,
@@ -60,7 +60,7 @@ fn open_node(node: NodeId, genesis: &ClusterConfig) -> Node {
         ..NodeLimits::default()
     };
     let options = NodeOptions {
-        archive: None,
+        archive,
         node,
         boot_nonce: node.0.into(),
         hash_seed: HashSeed(1),
@@ -76,9 +76,14 @@ fn open_node(node: NodeId, genesis: &ClusterConfig) -> Node {
 impl Cluster {
     /// Returns a serving cluster that has executed [`create_operations`] from ID 0.
     pub fn start_nodes(node_count: u8) -> Self {
+        Self::start_nodes_with_archive(node_count, None)
+    }
+
+    pub fn start_nodes_with_archive(node_count: u8, archive: Option<Arc<dyn ObjectStore>>) -> Self {
         let genesis = create_genesis(node_count);
+        let open_record = |record: &NodeRecord| open_node(record.id, &genesis, archive.clone());
         let mut cluster = Self {
-            nodes: genesis.nodes.iter().map(|record| open_node(record.id, &genesis)).collect(),
+            nodes: genesis.nodes.iter().map(open_record).collect(),
             now: MonotonicTime::default(),
             response_frames: Vec::new(),
             received_messages: Vec::new(),
@@ -88,6 +93,10 @@ impl Cluster {
         cluster.execute_requests(vec![create_asset_request()]);
         cluster.execute_requests(create_submissions(&create_operations(0)));
         cluster
+    }
+
+    pub fn get_first_node(&mut self) -> &mut Node {
+        &mut self.nodes[0]
     }
 
     pub fn send_request_frame(&mut self, role: Role, frame: RequestFrame) {
@@ -117,7 +126,7 @@ impl Cluster {
         (0..duration.div_duration_f32(STEP_DURATION) as usize).try_for_each(|_| self.run_step())
     }
 
-    fn execute_requests(&mut self, requests: Vec<Request>) {
+    pub fn execute_requests(&mut self, requests: Vec<Request>) {
         let request_count = requests.len();
         let frame = RequestFrame {
             requests: (0..).zip(requests).collect(),
