@@ -12,6 +12,7 @@ from mergeledger.aio import AsyncClient
 
 from harness.checks import check_promise, require_condition, wait_until
 from harness.operations import build_operation, build_transfer, create_uuid7
+from harness.programs import start_thread
 from harness.small_ledger import start_archived_ledger
 
 pytestmark = pytest.mark.resources(seconds=45, core_share=0.125)
@@ -21,6 +22,7 @@ GATEWAY_TIMEOUT_SECONDS = 12
 # More archived IDs than one task of a replica reads, on both sides of the lost one.
 ID_GROUPS = [[f"earlier-{n}" for n in range(20)], ["lost"], [f"later-{n}" for n in range(20)]]
 ORDER_IDS = [order_id for group in ID_GROUPS for order_id in group]
+ARCHIVED_REFUND = {"type": "refund", "payment_id": "earlier-1", "key": "return", "amount": "1"}
 
 
 class ArchivedOrders:
@@ -136,6 +138,22 @@ def test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it()
     check_promise(failure_count == 1, f"one archived ID failed {failure_count} of 51 lookups")
 
 
+def build_sliced_batch():
+    """It has 18,000 extra legs, so it needs the token's slice lock."""
+    legs = [{"from": "7", "to": "8", "amount": "1", "asset": 1}] * 16
+    return [build_operation("transfer", legs=legs) for _ in range(1200)]
+
+
+def wait_for_outcomes(cluster, transfers):
+    lookup = {"ids": [transfer["id"] for transfer in transfers]}
+
+    def has_finished_transfers():
+        status, reply = cluster.send_request("/v1/payments/lookup", lookup)
+        return status == 200 and not reply["missing"]
+
+    wait_until(has_finished_transfers, 60, "the outcomes of the first batch's transfers")
+
+
 def test_archived_refund_does_not_fail_other_payments():
     cluster = start_ledger_in_archive_outage()
 
@@ -150,23 +168,30 @@ def test_archived_refund_does_not_fail_other_payments():
     statuses = asyncio.run(submit_beside_archived_refund())
     check_promise(statuses == ({"committed"}, "unknown"), f"payments and refund: {statuses}")
 
-    # waits-1. Each batch has 18,000 extra legs, so it needs the token's slice lock.
-    legs = [{"from": "7", "to": "8", "amount": "1", "asset": 1}] * 16
-    first_batch, second_batch = (
-        [build_operation("transfer", legs=legs) for _ in range(1200)] for _ in range(2)
-    )
-    refund = {"type": "refund", "payment_id": "earlier-1", "key": "return", "amount": "1"}
-    body = {"operations": [refund, *first_batch]}
+    # waits-1
+    first_batch, second_batch = build_sliced_batch(), build_sliced_batch()
+    body = {"operations": [ARCHIVED_REFUND, *first_batch]}
     status, reply = cluster.send_request("/v1/operations", body, wait_seconds=4)
     require_condition(status == 200, f"expected status 200, got {status} {reply}")
     refund_result = reply["results"][0]
     require_condition(refund_result["status"] == "unknown", f"the refund got {refund_result}")
-    lookup = {"ids": [transfer["id"] for transfer in first_batch]}
-
-    def has_finished_transfers():
-        status, reply = cluster.send_request("/v1/payments/lookup", lookup)
-        return status == 200 and not reply["missing"]
-
-    wait_until(has_finished_transfers, 60, "the outcomes of the first batch's transfers")
+    wait_for_outcomes(cluster, first_batch)
     status, reply = cluster.send_request("/v1/operations", {"operations": second_batch})
+    check_promise(status == 200, f"the second batch got {status} {reply}")
+
+
+@pytest.mark.known_bug("waits-1")
+def test_caller_that_waits_for_an_archived_refund_does_not_block_other_sliced_batches():
+    cluster, first_batch = start_ledger_in_archive_outage(), build_sliced_batch()
+    cluster.start_gateway("--timeout", "300s")
+
+    def send_batch(operations):
+        body = {"operations": operations}
+        return cluster.send_request("/v1/operations", body, node="gateway", timeout=300)
+
+    first_caller = start_thread(send_batch, [ARCHIVED_REFUND, *first_batch])
+    wait_for_outcomes(cluster, first_batch)
+    status, reply = send_batch(build_sliced_batch())
+    require_condition(first_caller.is_alive(), "the first batch has its reply")
+    require_condition(status in (200, 429), f"the second batch got {status} {reply}")
     check_promise(status == 200, f"the second batch got {status} {reply}")

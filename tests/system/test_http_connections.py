@@ -1,14 +1,17 @@
 """Valid but unusual use of HTTP, and HTTP/2 on slow links. Needs `go`, `node` and `h2load`."""
 
 import json
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import relay
 from harness.checks import check_promise, format_result, require_condition, wait_until
+from harness.http2 import FrameType, Http2Connection
 from harness.https_gateways import start_https_gateway
 from harness.network import limit_reply_bandwidth
 from harness.operations import build_transfer
@@ -195,6 +198,32 @@ def test_expect_continue_is_answered_over_http_2():
         await sendPayments(1, writeBody, { expect: "100-continue" });
     """)
     check_promise(counts in ({"201": 1}, {"417": 1}), f"expected 201 or 417, got {counts}")
+
+
+@pytest.mark.known_bug("parsers-1")
+def test_uploads_without_a_length_keep_their_connections_during_a_halt():
+    """The bodies have 240 MiB, and each fits its connection's receive window."""
+    cluster = start_ledger()
+    cluster.start_gateway("--timeout", "300s")
+    cluster.signal_nodes(signal.SIGSTOP, 1)
+    # The lease of the tokens ends after 1 s, so the gateway reads no body.
+    time.sleep(3)
+    connections = [Http2Connection(cluster.http_ports["gateway"]) for _ in range(20)]
+    headers = {"authorization": f"Bearer {cluster.token}"}
+    streams = [connection.start_post("/v1/operations", headers) for connection in connections]
+    try:
+        # The first pause exceeds the 5 s for which the gateway keeps buffers above 128 MiB.
+        for frame_count, pause_seconds in [(640, 8), (128, 1)]:
+            for connection, stream in zip(connections, streams, strict=True):
+                for _ in range(frame_count):
+                    connection.send_frame(FrameType.DATA, 0, stream, b" " * (16 << 10))
+            time.sleep(pause_seconds)
+        # A write fails only after the reset that an earlier one has caused.
+        for connection in connections * 5:
+            connection.send_frame(FrameType.SETTINGS, 0, 0, b"")
+            time.sleep(0.05)
+    except ConnectionError as error:
+        check_promise(False, f"the gateway has closed a connection: {error!r}")
 
 
 def test_readiness_check_accepts_the_default_method_of_haproxy():

@@ -136,6 +136,21 @@ def test_distant_gateway_commits():
     check_promise(cluster.try_commit("gateway", 30), "no commit at a round trip of 400 ms")
 
 
+@pytest.mark.known_bug("feeds-5")
+@pytest.mark.resources(seconds=60, core_count=1, core_share=0.125)
+def test_gateway_commits_while_a_barrier_outlasts_the_token_lease():
+    """The lease lasts 1 s."""
+    cluster = create_row_deployment([0], shard_count=1)
+    cluster.bootstrap_ledger()
+    cluster.create_accounts(7)
+    port = cluster.http_ports["gateway"] = allocate_port()
+    cluster.client_prefix = start_distant_host(cluster.ports.values(), [port], 1.1)
+    cluster.start_command("gateway", "--listen", f"127.0.0.1:{port}")
+    wait_until(lambda: cluster.try_mint(7).returncode == 0, 90, "a mint by the command line")
+    wait_until(lambda: cluster.is_ok("/v1/assets", "gateway", timeout=20), 90, "a read")
+    check_promise(cluster.try_commit("gateway", 20), "no commit at a round trip of 1.1 s")
+
+
 @pytest.mark.resources(seconds=60, core_share=0.125)
 def test_voter_restarts_beside_a_voter_with_a_full_disk():
     cluster = create_row_deployment([0, 1, 2])

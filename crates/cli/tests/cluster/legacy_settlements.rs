@@ -194,3 +194,20 @@ fn known_bug_remainder_that_0_5_0_has_recorded_omits_a_forged_transfer() {
     assert_ne!(remainder, "900", "the remainder still counts the forged transfer");
     assert_eq!(remainder, "4900");
 }
+
+/// scopes-10. Release 0.5.0 has taken account 66 for the payer, and has then committed a capture.
+#[test]
+#[should_panic(expected = "the refund pays the tenant")]
+fn known_bug_refund_of_a_capture_of_0_5_0_pays_the_customer() {
+    let restored = restore_data_directory(&extract_fixture("capture-0.5.0.tar.xz"));
+    let list = restored.run_json(&format!("payment settlements {REDIRECTED}"));
+    let capture = list["settlements"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|it| it["settlement_type"] == "capture");
+    let id = capture.unwrap_or_else(|| panic!("{list}"))["id"].as_str().unwrap();
+    let refund = restored.run_json(&format!("payment refund {id} --key return"));
+    assert_ne!(refund["legs"][0]["to"], "66", "the refund pays the tenant");
+    assert_eq!(refund["legs"][0]["to"], "7");
+}

@@ -1,9 +1,11 @@
 //! This build opens the files that `scripts/write-release-fixture` wrote with earlier releases.
 
 use std::net::TcpListener;
+use std::sync::Arc;
 
 use mergeledger_client::Profile;
 use mergeledger_protocol::config::ClusterConfig;
+use mergeledger_storage::{Disk, FileDisk, Log, LogOptions, LogRecord};
 use mergeledger_transport::CertificateAuthority;
 use mergeledger_types::{NodeId, Principal, Role};
 use serde_json::{Value, json};
@@ -160,6 +162,43 @@ fn emptied_node_does_not_confirm_its_source_after_an_upgrade() {
     let text = cluster.run_text("burn --from 7 --amount 101 --asset 1", 3);
     assert!(text.contains("insufficient_funds"), "{text}");
     cluster.run_text("burn --from 7 --amount 100 --asset 1", 0);
+}
+
+/// Rewrites the log of `node` without the records whose headers `is_removed` selects.
+fn remove_log_records(cluster: &TestCluster, node: u32, mut is_removed: impl FnMut(&[u8]) -> bool) {
+    let directory = cluster.get_directory().join(format!("node-{node}/data"));
+    let disk = Arc::new(FileDisk::open(directory).unwrap());
+    let (options, mut records) =
+        (LogOptions { name_prefix: "log", segment_bytes: 1 << 20 }, Vec::new());
+    let keep_record = |_, header: &[u8], payload: &[u8]| {
+        if !is_removed(header) {
+            records.push(LogRecord { header: header.to_vec(), payload: payload.to_vec().into() });
+        }
+        Ok(())
+    };
+    drop(Log::open(disk.clone(), options, keep_record).unwrap());
+    disk.list_files("log-").unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
+    Log::open(disk, options, |_, _, _| Ok(())).unwrap().0.append(&records).unwrap();
+}
+
+/// independent-1. The foreign log of node 1 lacks block 1, and that of node 2 ends before the fork.
+#[test]
+#[should_panic(expected = "the copy's log has won")]
+fn known_bug_copy_does_not_win_if_every_replica_has_a_gap() {
+    let _port_lock = lock_fixture_ports(9770);
+    let cluster = extract_fixture("diverged-cluster-0.4.0.tar.xz");
+    // Tag 0 is an entry. Effects have their shard and their block, here in one byte each.
+    let find_block = |header: &[u8]| (header[0] != 0).then(|| header[2]);
+    remove_log_records(&cluster, 1, |header| find_block(header) == Some(1));
+    let mut is_truncated = false;
+    remove_log_records(&cluster, 2, |header| {
+        is_truncated |= find_block(header) > Some(4);
+        is_truncated
+    });
+    let _nodes = start_nodes(&cluster, &[]);
+    wait_until("a node answers", || !cluster.get_node_statuses().is_empty());
+    let output = cluster.run_command("--timeout 60s burn --from 7 --amount 500000 --asset 1");
+    assert!(!output.status.success(), "the copy's log has won: {output:?}");
 }
 
 /// Node 1 keeps only its sequencer's files, so it must copy the last blocks of 0.4.0 from node 2.

@@ -2,8 +2,12 @@
 
 use std::fs;
 
+use mergeledger_backup::RestorePoint;
+use mergeledger_protocol::extensible;
+use mergeledger_storage::{append_object_trailer, verify_object_trailer};
 use mergeledger_types::{
-    AccountId, AssetId, BlockNumber, Body, Leg, LimitsPatch, NodeId, SupplyChange,
+    AccountId, AssetId, BlockNumber, Body, Leg, LimitsPatch, NodeId, PeriodLimitsPatch,
+    SupplyChange,
 };
 use rand::prelude::*;
 
@@ -205,21 +209,78 @@ fn conflicting_updates_of_all_ancestors_are_restored_without_checkpoints() {
     let mut cluster = TestCluster::start("--nodes 1 --shards 7 --archive archive");
     cluster.import_accounts((1..=90).map(|id| (id, 100)));
     for (accounts, shard_count) in [(1..=30, 2), (31..=60, 5), (61..=90, 3)] {
-        let create_updates = |account| {
-            (1000..1004).map(move |ceiling| Body::UpdateAccount {
-                account: AccountId(account),
-                patch: LimitsPatch { ceiling: Some(ceiling), ..LimitsPatch::default() },
-            })
-        };
-        submit_bodies(&cluster, accounts.flat_map(create_updates));
-        create_backup(&cluster);
-        let expected_content = LedgerContent::read(&cluster);
-        cluster.run_json("local stop --directory .");
-        let checkpoints = list_objects(&cluster, "checkpoints");
-        checkpoints.iter().for_each(|path| fs::remove_file(path).unwrap());
-
+        submit_bodies(&cluster, accounts.flat_map(create_conflicting_updates));
+        let expected_content = stop_without_checkpoints(&cluster);
         let arguments = format!("--nodes 1 --shards {shard_count} --archive archive");
         cluster = restore_cluster(&get_archive_path(&cluster), &arguments).0;
         LedgerContent::read(&cluster).assert_equal(&expected_content);
+    }
+}
+
+fn create_conflicting_updates(account: u64) -> impl Iterator<Item = Body> {
+    (0..4).map(move |offset| create_ceiling_update(account, offset))
+}
+
+/// Returns the content of the backup.
+fn stop_without_checkpoints(cluster: &TestCluster) -> LedgerContent {
+    create_backup(cluster);
+    let content = LedgerContent::read(cluster);
+    cluster.run_json("local stop --directory .");
+    list_objects(cluster, "checkpoints").iter().for_each(|path| fs::remove_file(path).unwrap());
+    content
+}
+
+/// Removes the fields that release 0.5.0 does not write.
+fn downgrade_restore_points(cluster: &TestCluster) {
+    for path in list_objects(cluster, "points") {
+        let name = path.strip_prefix(get_archive_path(cluster)).unwrap().to_str().unwrap();
+        let bytes = fs::read(&path).unwrap();
+        let point = extensible::decode(verify_object_trailer(name, &bytes).unwrap()).unwrap();
+        let point = RestorePoint { earlier_periods: Vec::new(), protocol_6_block: None, ..point };
+        fs::write(&path, append_object_trailer(name, extensible::encode(&point))).unwrap();
+    }
+}
+
+/// seals-3
+#[test]
+#[should_panic(expected = "does not record the order of the updates")]
+fn known_bug_ledger_that_0_5_0_restored_into_another_archive_needs_no_checkpoint() {
+    let arguments = "--nodes 1 --shards 2 --archive archive";
+    let origin = TestCluster::start(arguments);
+    origin.import_accounts((1..=30).map(|id| (id, 100)));
+    submit_bodies(&origin, (1..=30).flat_map(create_conflicting_updates));
+    create_backup(&origin);
+    let (cluster, _) = restore_cluster(&get_archive_path(&origin), arguments);
+    let expected_content = stop_without_checkpoints(&cluster);
+    downgrade_restore_points(&cluster);
+    let (restored, _) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
+    LedgerContent::read(&restored).assert_equal(&expected_content);
+}
+
+/// rules-9. The IDs are random, so about half of the accounts end with their cap, and without usage.
+#[test]
+#[should_panic(expected = "the restore has kept the usage")]
+fn known_bug_restore_from_a_point_of_0_5_0_resets_the_usage_of_a_removed_cap() {
+    let cluster = TestCluster::start("--nodes 1 --shards 1 --archive archive");
+    let accounts = 1..=100;
+    cluster.import_accounts(accounts.clone().chain([101]).map(|id| (id, 100)));
+    let create_update = |account, cap| {
+        let periods = PeriodLimitsPatch { debit_cap_per_month: Some(cap), ..Default::default() };
+        let patch = LimitsPatch { periods, ..LimitsPatch::default() };
+        Body::UpdateAccount { account: AccountId(account), patch }
+    };
+    let create_leg = |it| Leg { from: AccountId(it), to: AccountId(101), amount: 1, asset: ASSET };
+    submit_bodies(&cluster, accounts.clone().map(|it| create_update(it, Some(1))));
+    submit_bodies(&cluster, accounts.clone().map(|it| create_leg(it).into()));
+    let create_updates = |account| [None, Some(1)].map(|cap| create_update(account, cap));
+    submit_bodies(&cluster, accounts.flat_map(create_updates));
+    let expected_content = stop_without_checkpoints(&cluster);
+    downgrade_restore_points(&cluster);
+    let (restored, _) = restore_cluster(&get_archive_path(&cluster), SMALL_CLUSTER);
+    let content = LedgerContent::read(&restored);
+    for (id, account) in &content.accounts {
+        let (actual, expected) = (account.period_usage, expected_content.accounts[id].period_usage);
+        let amounts = [actual, expected].map(|usage| usage.debited_this_month);
+        assert_eq!(amounts[0], amounts[1], "the restore has kept the usage of account {id}");
     }
 }

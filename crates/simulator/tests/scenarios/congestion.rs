@@ -12,6 +12,7 @@ use crate::load::{DEFAULT_INTERVAL, create_parameters};
 const PAYMENT_SCALE: u64 = 4;
 /// About a third of what the links carry.
 const BASE_RATE: f64 = 200_000.0;
+const CONTENDED_RATE: f64 = 300_000.0;
 
 fn create_simulation(row_size: usize, bytes_per_second: u64, seed: u64) -> LoadSimulation {
     let mut parameters = create_parameters(row_size, PAYMENT_SCALE as f64, DEFAULT_INTERVAL);
@@ -105,17 +106,26 @@ fn saturated_links_with_a_queue_in_the_network_keep_their_capacity() {
 }
 
 /// Nodes 1 and 5 are in different rows and share no shard, so the rounds cross rows after their fault.
-fn check_rate_with_distant_rounds(inject_fault: fn(&mut LoadSimulation, NodeId), min_ratio: f64) {
-    const RATE: f64 = 300_000.0;
-    let parameters =
-        LoadParameters { contended_rate: RATE, ..create_parameters(2, 40.0, DEFAULT_INTERVAL) };
-    let mut simulation = LoadSimulation::new(&parameters, 0);
+fn create_distant_rounds(
+    inject_fault: fn(&mut LoadSimulation, NodeId),
+    seed: u64,
+) -> LoadSimulation {
+    let parameters = LoadParameters {
+        contended_rate: CONTENDED_RATE,
+        ..create_parameters(2, 40.0, DEFAULT_INTERVAL)
+    };
+    let mut simulation = LoadSimulation::new(&parameters, seed);
     simulation.cluster.set_round_trips([[0, 35, 35], [35, 0, 35], [35, 35, 0]]);
-    simulation.add_caller(&CallerOptions::new(PaymentMix::Contended, RATE));
+    simulation.add_caller(&CallerOptions::new(PaymentMix::Contended, CONTENDED_RATE));
     simulation.run_step(Duration::from_secs(8));
     [1, 5].into_iter().for_each(|node| inject_fault(&mut simulation, NodeId(node)));
-    let report = simulation.run_step(Duration::from_secs(30)).callers[0];
-    assert!(report.decided_rate >= min_ratio * RATE, "{report}");
+    simulation
+}
+
+fn check_rate_with_distant_rounds(inject_fault: fn(&mut LoadSimulation, NodeId), min_ratio: f64) {
+    let report =
+        create_distant_rounds(inject_fault, 0).run_step(Duration::from_secs(30)).callers[0];
+    assert!(report.decided_rate >= min_ratio * CONTENDED_RATE, "{report}");
 }
 
 /// production-1
@@ -131,4 +141,19 @@ fn round_trips_beside_two_failed_nodes_do_not_lower_the_rate() {
 #[test]
 fn round_trips_beside_two_slow_nodes_do_not_lower_the_rate() {
     check_rate_with_distant_rounds(|simulation, node| simulation.set_slowdown(node, 3.0), 0.8);
+}
+
+/// capacity-2. p99 is 3 s or more in most seeds, and the test ends at the first that exceeds 1 s.
+#[test]
+#[should_panic(expected = "p99 stays high")]
+fn known_bug_latency_recovers_beside_two_slow_nodes_in_distant_rows() {
+    for seed in 0..8 {
+        let mut simulation = create_distant_rounds(|it, node| it.set_slowdown(node, 3.0), seed);
+        simulation.run_step(Duration::from_secs(20));
+        let report = simulation.run_step(Duration::from_secs(10)).callers[0];
+        assert!(
+            report.p99_latency <= 2 * NORMAL_LATENCY,
+            "p99 stays high in seed {seed}: {report}"
+        );
+    }
 }

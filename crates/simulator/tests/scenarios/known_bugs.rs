@@ -1,8 +1,12 @@
 //! Open bugs, as expected failures. `journal/` describes each.
 
-use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
-use mergeledger_simulator::{Call, ClusterParameters};
+use std::time::Duration;
 
+use mergeledger_node::Lane;
+use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
+use mergeledger_simulator::{Call, ClusterParameters, MAX_OUTAGE_LATENCY, NodeAction};
+
+use crate::followers;
 use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE, create_leg};
 use crate::local_deletion::{TIMEOUT, create_deleted_payments, create_deletion_parameters};
 use crate::overload::{check_latency_of_many_callers, check_recovery_after_stalls};
@@ -21,6 +25,22 @@ fn known_bug_every_recovery_after_stalls_has_few_resends() {
     for seed in 0..100 {
         let send_count = check_recovery_after_stalls(seed);
         assert!(send_count <= 1.05, "seed {seed} has {send_count:.3} sends per payment");
+    }
+}
+
+/// sweep-6. About half of the seeds show it, and the test ends at the first.
+#[test]
+#[should_panic(expected = "a payment waited for the slow job")]
+fn known_bug_long_job_beside_a_follower_keeps_the_outage_latency() {
+    for seed in 0..100 {
+        let ledger = &mut Ledger::new(followers::create_parameters(seed), seed);
+        let [_, executor, _] = followers::create_follower(ledger);
+        let first_call = ledger.cluster.get_calls().len();
+        let delay = NodeAction::SetLaneDelay(Lane::Compute, Duration::from_millis(1600));
+        ledger.cluster.apply_to_node(executor, delay);
+        ledger.run_load(Duration::from_secs(6));
+        let latency = ledger.measure_max_latency(first_call);
+        assert!(latency <= MAX_OUTAGE_LATENCY, "a payment waited for the slow job: {latency:?}");
     }
 }
 

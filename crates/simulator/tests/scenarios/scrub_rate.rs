@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergeledger_node::ScrubLimits;
-use mergeledger_simulator::{ClusterParameters, NodeAction};
+use mergeledger_simulator::{Action, ArchiveAction, ClusterParameters, NodeAction};
 use mergeledger_types::NodeId;
 
 use crate::ledger::{Ledger, run_custom_scenario};
@@ -50,4 +50,24 @@ fn passes_end_within_the_maximum_age_while_history_grows() {
         ledger.cluster.run_for(MAX_AGE);
         assert!(!get_verification(ledger).is_overdue());
     });
+}
+
+/// See `journal/clocks.md`. The scrub cannot read the archive, so no pass renews the verification.
+#[test]
+#[should_panic(expected = "the verification is not overdue")]
+fn known_bug_verification_ages_while_block_time_is_ahead_of_the_clocks() {
+    let ledger = &mut Ledger::new(create_parameters(0), 0);
+    let hour_micros = 3_600_000_000;
+    ledger.apply_to_all_nodes(NodeAction::ShiftClock { micros: hour_micros });
+    ledger.run_load(MAX_AGE);
+    let get_verification = |ledger: &Ledger| {
+        ledger.cluster.get_status(NODE).unwrap().archive.unwrap().verification.unwrap()
+    };
+    let verification = get_verification(ledger);
+    assert!(verification.is_complete && !verification.is_overdue(), "{verification:?}");
+    ledger.apply_to_all_nodes(NodeAction::ShiftClock { micros: -hour_micros });
+    ledger.cluster.apply_action(Action::Archive(ArchiveAction::SetErrorRate(1.0)));
+    ledger.run_load(2 * MAX_AGE);
+    let verification = get_verification(ledger);
+    assert!(verification.is_overdue(), "the verification is not overdue: {verification:?}");
 }

@@ -226,6 +226,16 @@ fn known_bug_truncated_last_reference_is_not_stored() {
     assert_eq!(cluster.export_balances()[&2], 0, "the truncated reference was stored");
 }
 
+/// readers-5. The file has lost its last row, the sweep `b,sweep,1,23,,XTS`.
+#[test]
+#[should_panic(expected = "the file without its sweep was accepted")]
+fn known_bug_expected_total_detects_a_lost_row_without_an_amount() {
+    let cluster = start_cluster();
+    cluster.write_file("p.csv", "id,kind,from,to,amount,asset\na,transfer,1,2,700,XTS\n");
+    let output = cluster.run_command("import payments p.csv --expected-total 700");
+    assert!(!output.status.success(), "the file without its sweep was accepted");
+}
+
 #[test]
 fn predicted_refusal_applies_nothing_and_uses_no_id() {
     let cluster = start_cluster();
