@@ -22,3 +22,5 @@ Clients then move and resend. Probes measure the other nodes' queues as a base d
 The window still has no direct measure of the time that grows with the cost. The reports' `processing_time` could be one.
 
 **Test.** `round_trips_beside_two_slow_nodes_do_not_lower_the_rate` requires 80%. It was not run on 0.5.0. The long overload has no test.
+
+**Expected failure.** `known_bug_latency_recovers_beside_two_slow_nodes_in_distant_rows`. From 20 to 30 s after the slowdown, p99 was 3.4 to 4.2 s in three seeds.

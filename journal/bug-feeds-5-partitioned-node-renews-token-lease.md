@@ -36,3 +36,5 @@ A barrier takes up to two round trips between voters, so the limit for those fal
 The system tests with fsyncs of 1.5 s and with a gateway 400 ms away passed in one run each, on two cores instead of three.
 
 **Tests.** `confirmed_config_is_not_that_of_an_outdated_majority` and `confirmed_config_has_a_change_that_the_preferred_node_lacks`, on the client's fake cluster. The remainder was never reproduced on processes.
+
+**Expected failure.** `test_gateway_commits_while_a_barrier_outlasts_the_token_lease`. At a round trip of 1.1 s to the only node, the command line commits and the gateway answers reads, but it commits nothing. A distant voter was not run.

@@ -30,3 +30,5 @@ so a foreign log wins only if it supplies the last blocks before the watermark. 
 If a sibling has those blocks beyond its gap, a comparison could halt the shard instead. That is not built: it needs three damaged logs and a foreign one at the same first start.
 
 Since 0.6.0, a node that is [declared lost](bug-migration-7-lagging-replica-halts-upgrade.md) counts like an empty one.
+
+**Expected failure.** `known_bug_copy_does_not_win_if_every_replica_has_a_gap` removes blocks from the logs of the same fixture.

@@ -13,3 +13,5 @@ Status: partly fixed
 **What remains.** Bodies without `Content-Length`, or other buffers beside the waiting ones, can still pass that limit.
 
 **Test.** `waiting_uploads_are_rejected_before_their_connections_are_evicted`. The tester's script was not run again.
+
+**Expected failure.** `test_uploads_without_a_length_keep_their_connections_during_a_halt`. With `Content-Length`, the same uploads kept their connections in one run. Charging a whole window for an unknown length would reject all but a few small streamed requests during any wait for the tokens.

@@ -16,3 +16,5 @@ The prompt and the JSON report count those rows. An outcome has only its first l
 **Cost.** A script that imports only such rows needs `--expected-total 0`.
 
 **Test.** `rows_without_an_amount_need_confirmation_and_count_in_the_totals`.
+
+**Expected failure.** `known_bug_expected_total_detects_a_lost_row_without_an_amount`.

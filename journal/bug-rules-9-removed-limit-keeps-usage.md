@@ -14,3 +14,5 @@ Status: fixed, except in a restore from a point that predates rules 6
 
 **Tests.** `cap_that_one_block_removes_and_adds_has_no_usage`, the system test of that name, and `replay_into_any_shard_count_equals_execution`. The two reference models of period usage now also apply each update by itself under rules 6.
 A script with the binary of 0.5.0 made such updates before and after the upgrade. Two successive restores kept every usage.
+
+**Expected failure.** `known_bug_restore_from_a_point_of_0_5_0_resets_the_usage_of_a_removed_cap` removes that block from the restore points. Tails do not record their rules, so a fix needs another format of tails, or no cut before the first point.

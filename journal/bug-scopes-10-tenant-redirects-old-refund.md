@@ -26,3 +26,5 @@ the same count. A *capture* that 0.5.0 committed with the wrong payer keeps it f
 
 **Tests.** `deferred_refunds_of_0_4_0_count_and_later_transfers_do_not`, `refunds_pay_the_customer_after_0_5_0_has_redirected_one`, and
 `ancestor_must_be_old_and_have_paid_the_amount_to_the_debited_account`. The first also races new refunds against deferred ones, and repeats its checks after a restore (lead-6).
+
+**Expected failure.** `known_bug_refund_of_a_capture_of_0_5_0_pays_the_customer` opens a capture that 0.5.0 has written. A fix would need a read of the old ancestors for every settlement of such a capture, and was not tried.

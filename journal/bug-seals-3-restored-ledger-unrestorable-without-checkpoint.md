@@ -17,3 +17,5 @@ For a ledger that an earlier release has restored, they come from its ancestors'
 **What remains.** If an earlier release has restored the ledger into another archive, nothing has the old shard count, and the restore still needs the checkpoints.
 
 **Tests.** `conflicting_updates_of_all_ancestors_are_restored_without_checkpoints` and `periods_come_from_the_point_or_else_from_the_backups_of_its_ancestors`.
+
+**Expected failure.** `known_bug_ledger_that_0_5_0_restored_into_another_archive_needs_no_checkpoint` removes the ancestors from the restore points, as 0.5.0 omits them.

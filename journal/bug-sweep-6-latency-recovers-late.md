@@ -25,3 +25,5 @@ it reported the median of its last five blocks, and finished none. The watermark
 
 **What remains,** traced by the developer `reads`, a model, when seed 12286 failed once by 53 ms. `find_processing_time` counts only finished jobs, so a node whose job runs for 1.6 s reports 2 ms until it ends.
 That seed passes again only because timing has shifted. Adding the age of the running job has not been tried.
+
+**Expected failure.** `known_bug_long_job_beside_a_follower_keeps_the_outage_latency` delays the jobs of a node by 1.6 s while its sibling follows. In six seeds, the slowest payment took 1.9 to 2.3 s. Without a follower, it took at most 0.73 s in 24 runs, but the node was substituted only after 1.4 to 2 s.

@@ -32,7 +32,7 @@ A model searched the crates and the Python, Go and TypeScript libraries for read
 | Holds, period limits, cap windows, closed periods, the audit log | Block time | Right |
 | The phase of cuts | The leader's | The delay is monotonic, and bounded whatever the clock does. |
 | Conversions between blocks and durations, the leader's controllers, admission probes | Block time | They stopped with block time ([clocks-6](bug-clocks-6-stalled-block-time-removes-memory-bounds.md)). Fixed. |
-| The age of the archive's verification, and the scrub's schedule | Block time | They outlast the process, so no monotonic clock fits. While block time stalls, the age does not grow, and the scrub runs at its minimum rate. |
+| The age of the archive's verification, and the scrub's schedule | Block time | They outlast the process, so no monotonic clock fits. While block time stalls, the age does not grow, and the scrub runs at its minimum rate (`known_bug_verification_ages_while_block_time_is_ahead_of_the_clocks`). |
 | Which ID filters a replica keeps | Block time | It affects only the speed of the ID check. |
 | Expiry of credentials | Block time, and a node's | See [clocks-1](bug-clocks-1-slow-gateway-accepts-expired-token.md) and [clocks-2](bug-clocks-2-fast-node-fails-valid-credentials.md). |
 | The import's check | The importer's | See [clocks-9](bug-clocks-9-import-check-uses-client-clock.md). |
