@@ -8,6 +8,7 @@
 mod catalog;
 mod chain;
 mod check;
+mod copies;
 mod deletion;
 mod held_blocks;
 mod id_digest;
