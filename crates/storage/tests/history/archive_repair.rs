@@ -391,33 +391,3 @@ fn id_filters_are_rebuilt_if_corrupt_and_removed_once_their_ids_are_old() {
     replica.history.update_id_filters(time_micros + 121_000_000).unwrap();
     assert_eq!(replica.list_files(".filter"), [""; 0]);
 }
-
-/// listed-2
-#[test]
-fn objects_of_deleted_blocks_and_their_copies_repair_each_other() {
-    let (chain, replica, recorded) = create_archived_replica(&MIXED_IDS);
-    let archive = &replica.archive;
-    create_archive_marker(archive, LINEAGE).unwrap();
-    delete_segments(&replica, recorded).unwrap();
-    let copies = archive.list_object_names(&format!("{LINEAGE}/copies")).unwrap();
-    let originals = list_history_objects(archive)[..copies.len()].to_vec();
-    for names in [&originals, &copies, &originals] {
-        corrupt_last_byte(archive, &names[0]);
-        names[1..].iter().for_each(|name| _ = archive.replace_object(name, None));
-        assert_eq!(run_scrub_pass(&replica, recorded).unwrap(), [""; 0]);
-        replica.verify_history(&chain).unwrap();
-    }
-}
-
-/// listed-2
-#[test]
-fn lost_replacement_of_deleted_blocks_is_repaired() {
-    let (_, replica, recorded) = create_archived_replica(&MIXED_IDS);
-    let archive = &replica.archive;
-    create_archive_marker(archive, LINEAGE).unwrap();
-    list_history_objects(archive)[..2].iter().for_each(|it| _ = archive.replace_object(it, None));
-    delete_segments(&replica, recorded).unwrap();
-    let replacements = archive.list_object_names(&format!("{LINEAGE}/repairs")).unwrap();
-    archive.replace_object(&replacements[0], None);
-    assert_eq!(run_scrub_pass(&replica, recorded).unwrap(), [""; 0]);
-}

@@ -10,7 +10,6 @@ use mergeledger_protocol::archive::ArchivePosition;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde::{Deserialize, Serialize};
 
-use super::copies::ObjectCopy;
 use super::marker::{ExpectedMarkers, create_lineage_directory};
 use super::name::{HistoryObjectId, RepairKind, RepairListing};
 use super::object::{
@@ -159,10 +158,6 @@ impl<'a> ChainReader<'a> {
             // The directory may have been created after a loss of the mount.
             self.check_markers()?;
         }
-        if self.restore_from_copy(expected)? {
-            let header = self.read_object(expected, ReadDepth::Content)?;
-            return Ok(ChainLink::Object { id, header, was_repaired: true });
-        }
         let mut range = BlockRange { first: id.first_block, last: self.find_lineage_end(id)? };
         range.last = range.find_prefix_end(id.list_first_blocks(self.archive)?);
         let listing = RepairListing::read(self.archive, id)?;
@@ -181,24 +176,6 @@ impl<'a> ChainReader<'a> {
                 Ok(ChainLink::Gap { id, last_block: listing.find_gap_end(range), cause })
             }
         }
-    }
-
-    /// Returns false if the expected object has no intact copy.
-    fn restore_from_copy(&self, expected: ExpectedObject) -> Result<bool, StorageError> {
-        let Some(ObjectCopy { bytes, object }) = expected.id.read_copy(self.archive)? else {
-            return Ok(false);
-        };
-        let is_expected = is_hash_compatible(object.previous_hash, expected.previous_hash)
-            && is_hash_compatible(
-                object.hash,
-                self.find_recorded_hash(expected.hash, object.last_block)?,
-            );
-        if is_expected {
-            let name = expected.id.to_name();
-            tracing::warn!(object_name = name.0, "repairing the archive from the object's copy");
-            name.overwrite_object(self.archive, bytes)?;
-        }
-        Ok(is_expected)
     }
 
     /// Returns the last block of the chain that is recorded under the lineage of `id`.

@@ -62,13 +62,6 @@ impl ShardStore {
         let cursor = cursor.map_or_else(|| reader.find_cursor(block), Ok)?;
         let link = reader.read_link_of_block(cursor, block, ReadDepth::Content)?;
         let next_cursor = link.get_next_cursor();
-        if let ChainLink::Object { id, header, .. } = &link
-            && id.first_block < self.get_first_local_block()
-            && id.needs_copy(reader.archive, header.hash)?
-        {
-            reader.check_markers()?;
-            id.write_copy(reader.archive, header.hash)?;
-        }
         let (state, verified_bytes) = match link {
             ChainLink::Object { header, was_repaired, .. } => (
                 if was_repaired { LinkState::Repaired } else { LinkState::Intact },

@@ -140,8 +140,7 @@ impl ShardStore {
         })
     }
 
-    /// Returns the first objects that intersect `blocks`, which must be recorded. Each one that
-    /// is read whole gets its [copy](super::copies).
+    /// Returns the first objects that intersect `blocks`, which must be recorded.
     pub(super) fn read_recorded_objects(
         &self,
         task: &DeletionTask,
@@ -159,12 +158,7 @@ impl ShardStore {
             cursor = link.get_next_cursor();
             blocks.first = cursor.block + 1;
             match link {
-                ChainLink::Object { id, header, .. } => {
-                    if depth == ReadDepth::Content && id.needs_copy(reader.archive, header.hash)? {
-                        id.write_copy(reader.archive, header.hash)?;
-                    }
-                    objects.push((id, header));
-                }
+                ChainLink::Object { id, header, .. } => objects.push((id, header)),
                 ChainLink::Gap { cause, .. } => return Err(cause),
             }
         }

@@ -8,7 +8,6 @@
 mod catalog;
 mod chain;
 mod check;
-mod copies;
 mod deletion;
 mod held_blocks;
 mod id_digest;
