@@ -6,12 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from harness.checks import check_promise, format_result, poll_until, wait_until
+from harness.checks import check_promise, check_success, format_result, poll_until, wait_until
 from harness.deployment import Deployment
 from harness.local_cluster import LocalCluster, start_local_cluster
-from harness.operations import build_accounts
+from harness.operations import build_accounts, build_incompressible_mints
 from harness.programs import allocate_port, run_command
 from harness.s3_server import S3Server
+from harness.small_ledger import start_archived_ledger
 
 
 @pytest.mark.resources(seconds=30)
@@ -185,3 +186,26 @@ def test_restart_commits_beside_a_slow_archive_whichever_node_lacks_it():
         has_committed = cluster.poll_for_commit(list(cluster.ports), 40)
         check_promise(has_committed, f"no commit for 40 s while node {node} lacks the archive")
         path.write_text(text)
+
+
+@pytest.mark.resources(seconds=150, core_count=2)
+def test_backup_and_seal_find_silent_corruption_of_old_history():
+    """known-6. With 128 shards, the newest 64 MiB are at most 8 objects of each."""
+    cluster, archive = start_archived_ledger({1: 0}, shard_count=128)
+
+    def grow_history():
+        cluster.commit_operations(build_incompressible_mints(2000))
+        cluster.run_command("backup", "create")
+        return len(list(archive.glob("*/history/00000/*"))) >= 10
+
+    wait_until(grow_history, 270, "10 objects of shard 0")
+    path = min(archive.glob("*/history/00000/*"))
+    for command in ("create", "seal"):
+        status, content = path.stat(), path.read_bytes()
+        with path.open("r+b") as file:
+            file.write(content[:-1] + bytes([content[-1] ^ 1]))
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        cluster.run_command("backup", command)
+        check_promise(path.read_bytes() == content, f"`backup {command}` left {path} corrupt")
+    cluster.kill_nodes(1)
+    check_success(run_command("backup", "verify", "--archive", archive, check=False), "is corrupt")

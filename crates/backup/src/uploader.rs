@@ -118,7 +118,9 @@ impl Uploader {
         self.poll_audits(source);
         let publication = self.publish_restorable_block(source);
         let has_more_work = matches!(checkpoint, Ok(true))
-            || self.status.audit.is_some_and(|audit| audit.is_serving_request);
+            || self.status.audit.is_some_and(|audit| {
+                audit.is_serving_request || audit.pass.is_some_and(|pass| pass.is_running)
+            });
         let result = point.and(checkpoint).and(tails).and(publication);
         let error = (result.err().map(|error| format!("{error:#}")))
             .or_else(|| self.audits.as_ref()?.find_error())

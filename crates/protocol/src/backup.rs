@@ -144,4 +144,19 @@ pub struct AuditStatus {
     pub broken_shard_count: usize,
     /// The sum of those shards' blocks before that object.
     pub intact_block_count: u64,
+    /// `None` before release 0.6.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pass: Option<PassStatus>,
+}
+
+/// The leader's read of the old history, which follows the audit of a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PassStatus {
+    /// Since the requests up to this block, every history object has been read whole, and was intact.
+    pub served_block: BlockNumber,
+    /// False too while the pass waits for a repair, or after an error.
+    pub is_running: bool,
+    /// Starts at 0 with each pass.
+    pub read_link_count: u64,
 }

@@ -1,6 +1,4 @@
 //! Finds the first break in one shard's chain, and reads only the object versions that no node has verified.
-//!
-//! Corruption that changes no listing is found by the scrub. A requested backup reads only the newest objects again.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +9,7 @@ use mergeledger_types::BlockNumber;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::reread::UnreadLinks;
 use super::verifier::VersionVerifier;
 use crate::history::ShardHistory;
 use crate::repairs::RepairObject;
@@ -23,7 +22,7 @@ const MIN_OBJECT_COST_BYTES: u64 = 64 << 10;
 /// Consecutive links that were intact. They still are while their listing has the same digest.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Span {
-    end: ChainCursor,
+    pub end: ChainCursor,
     /// The start of the last link.
     #[serde(default)]
     link_block: BlockNumber,
@@ -31,7 +30,7 @@ pub(super) struct Span {
     listing_digest: u64,
     /// The start of a link that failed when it was read again.
     #[serde(default)]
-    corrupt_block: Option<BlockNumber>,
+    pub corrupt_block: Option<BlockNumber>,
 }
 
 impl Span {
@@ -70,7 +69,7 @@ impl<'a> ChainAudit<'a> {
     }
 
     /// `spans` are those of earlier audits. One that has a break is kept, so that a link that
-    /// [`Self::reread_links`] has found corrupt is read whole until it is intact.
+    /// [`UnreadLinks::read_links`] has found corrupt is read whole until it is intact.
     pub fn find_break(&self, spans: &mut Vec<Span>) -> anyhow::Result<Option<ChainBreak>> {
         let (mut start, mut index) = (ChainCursor::default(), 0);
         let mut link_block = start.get_next_block();
@@ -121,40 +120,25 @@ impl<'a> ChainAudit<'a> {
         Ok(None)
     }
 
-    /// Reads the newest links whole, about `max_bytes` of them, until the end of `spans` or a corrupt one.
-    /// Returns whether it has found one, which [`Self::find_break`] then reports until it is intact.
-    pub fn reread_links(&self, spans: &mut [Span], max_bytes: u64) -> anyhow::Result<bool> {
+    /// Returns the block from which the links have about `max_bytes`.
+    pub fn find_newest_links(&self, max_bytes: u64) -> BlockNumber {
         let mut byte_count = 0;
         let last_skipped = self.objects.iter().rfind(|(_, entry)| {
             byte_count += entry.version.byte_count.max(MIN_OBJECT_COST_BYTES);
             byte_count > max_bytes
         });
-        let first_block = last_skipped.map_or(BlockNumber(0), |(block, _)| *block + 1);
-        let (mut cursor, walker) = (ChainCursor::default(), &self.history.walker);
-        for span in spans {
-            if span.end.get_next_block() <= first_block {
-                cursor = span.end;
-            }
-            while cursor.get_next_block() < span.end.get_next_block() {
-                let block = cursor.get_next_block();
-                // A listed object need not be a link, so only the directories lead to the first one.
-                let result = if block < first_block {
-                    walker.read_next_header(&mut cursor, &mut BTreeMap::new()).map(drop)
-                } else {
-                    let entries = self.iter_entries(block, block + 1);
-                    self.verifier.wait_for_transfer(entries.map(|it| it.version.byte_count).sum());
-                    walker.read_next_object(&mut cursor).map(drop)
-                };
-                match result {
-                    Err(error) if error.is_object_loss() => {
-                        span.corrupt_block = Some(block);
-                        return Ok(true);
-                    }
-                    result => result?,
-                }
-            }
-        }
-        Ok(false)
+        last_skipped.map_or(BlockNumber(0), |(block, _)| *block + 1)
+    }
+
+    /// Reads the links from `first_block` whole, until the end of `spans` or a corrupt one.
+    /// Returns whether it has found one, which [`Self::find_break`] then reports until it is intact.
+    pub fn reread_links(
+        &self,
+        spans: &mut [Span],
+        first_block: BlockNumber,
+    ) -> anyhow::Result<bool> {
+        let mut links = UnreadLinks::new(first_block..BlockNumber(u64::MAX));
+        Ok(links.read_links((&self.history.walker, self.verifier), spans, None)?)
     }
 
     /// Only the directory is needed if the link is a large original object whose version is intact.

@@ -1,6 +1,7 @@
 //! Determines the last block that a restore would reach. See `journal/backup-audit.md`.
 
 mod chain;
+mod reread;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use mergeledger_storage::ExpectedMarkers;
 use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
 use self::chain::{ChainAudit, ChainBreak, Span};
+use self::reread::UnreadLinks;
 pub(crate) use self::schedule::AuditSchedule;
 use self::verifier::VersionVerifier;
 use crate::catalog::list_backups;
@@ -30,8 +32,12 @@ use crate::supply::{WrongSupply, find_wrong_supply};
 
 /// The archive's scrub reads only history, and pauses this long between its passes.
 const CHECKPOINT_REREAD_INTERVAL: Duration = Duration::from_secs(3600);
-/// The history that a request reads again, over all shards. It bounds the time that old history adds.
+/// The history that a request's audit reads again, over all shards. A seal rejects payments meanwhile.
 const MAX_REREAD_BYTES: u64 = 64 << 20;
+/// The *pass* over the older history runs in slices of this duration, so that it delays no audit for longer.
+const SLICE_DURATION: Duration = Duration::from_secs(1);
+/// Each holds one object in memory.
+const SLICE_SHARD_COUNT: usize = 8;
 
 #[derive(Default)]
 struct AuditReport {
@@ -48,6 +54,10 @@ struct ShardAudit {
     spans: Vec<Span>,
     /// From a request until the newest objects have been read again and were intact.
     is_reread_due: bool,
+    /// The last request's audit has skipped the links that start before this block.
+    first_reread_block: BlockNumber,
+    /// Of the current pass.
+    unread_links: UnreadLinks,
 }
 
 /// Keeps what earlier audits have verified.
@@ -62,6 +72,7 @@ struct Auditor {
     verified_checkpoints: BTreeSet<ObjectEntry>,
     checkpoint_reread_time: Instant,
     max_reread_bytes: u64,
+    slice_duration: Duration,
     verifier: VersionVerifier,
     /// The checkpoints' blocks of the last supply check, and its result.
     supply_check: Option<(Vec<BlockNumber>, Option<WrongSupply>)>,
@@ -79,6 +90,7 @@ impl Auditor {
             verified_checkpoints,
             checkpoint_reread_time: Instant::now() + CHECKPOINT_REREAD_INTERVAL,
             max_reread_bytes: MAX_REREAD_BYTES,
+            slice_duration: SLICE_DURATION,
             verifier,
             supply_check: None,
         }
@@ -114,12 +126,14 @@ impl Auditor {
         // Requests are repeated while a chain is broken, and must not each read objects again.
         if breaks.iter().all(Option::is_none) {
             breaks = map_in_parallel(&shards, REQUEST_THREAD_COUNT, |&shard| {
-                let ShardAudit { spans, is_reread_due } = &mut *self.lock_shard(shard.to_index());
+                let ShardAudit { spans, is_reread_due, first_reread_block, .. } =
+                    &mut *self.lock_shard(shard.to_index());
                 // A replica may repair a corrupt link before it is confirmed, and later ones are unread.
                 while *is_reread_due {
                     let chain = list_chain(shard)?;
-                    *is_reread_due =
-                        chain.reread_links(spans, self.max_reread_bytes / shards.len() as u64)?;
+                    *first_reread_block =
+                        chain.find_newest_links(self.max_reread_bytes / shards.len() as u64);
+                    *is_reread_due = chain.reread_links(spans, *first_reread_block)?;
                     if let Some(chain_break) = chain.find_break(spans)? {
                         return Ok(Some(chain_break));
                     }
@@ -166,6 +180,37 @@ impl Auditor {
             list_backups(&self.archive)?;
         }
         Ok(report)
+    }
+
+    /// The last audit must have found no break, so that it has read the newest links.
+    fn start_pass(&mut self) {
+        for index in 0..self.shards.len() {
+            let mut shard = self.lock_shard(index);
+            shard.unread_links = UnreadLinks::new(BlockNumber(1)..shard.first_reread_block);
+        }
+    }
+
+    fn iter_unread_shards(&self) -> impl Iterator<Item = ShardId> {
+        let indexes =
+            (0..self.shards.len()).filter(|&it| !self.lock_shard(it).unread_links.is_empty());
+        indexes.map(|index| ShardId(index as _))
+    }
+
+    fn count_read_links(&self) -> u64 {
+        (0..self.shards.len()).map(|it| self.lock_shard(it).unread_links.read_link_count).sum()
+    }
+
+    /// Continues the pass. Returns whether it has found a corrupt link, which the next audit reports.
+    fn read_slice(&mut self, point: &RestorePoint) -> anyhow::Result<bool> {
+        let losses = select_losses(&list_repairs(&self.archive, point)?);
+        let shards = Vec::from_iter(self.iter_unread_shards().take(SLICE_SHARD_COUNT));
+        let findings = map_in_parallel(&shards, SLICE_SHARD_COUNT, |&shard| {
+            let history = ShardHistory::open(&self.archive, point, &losses, shard)?;
+            let ShardAudit { spans, unread_links, .. } = &mut *self.lock_shard(shard.to_index());
+            let deadline = Some(Instant::now() + self.slice_duration);
+            Ok(unread_links.read_links((&history.walker, &self.verifier), spans, deadline)?)
+        })?;
+        Ok(findings.contains(&true))
     }
 
     /// Only a restored ledger can have a wrong supply, and only a declared loss keeps the next restore

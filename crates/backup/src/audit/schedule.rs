@@ -1,11 +1,14 @@
 //! Runs the leader's audits in the background, and derives the restorable block from their reports.
+//!
+//! A request's audit reads only the newest history again. A pass over the rest follows between the
+//! audits, and [`PassStatus`] reports its end.
 
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use mergeledger_archive::Archive;
 use mergeledger_node::BackupSource;
-use mergeledger_protocol::backup::AuditStatus;
+use mergeledger_protocol::backup::{AuditStatus, PassStatus};
 use mergeledger_types::{BlockNumber, ShardId};
 
 use super::{AuditReport, Auditor};
@@ -26,11 +29,25 @@ struct RunningAudit {
     requested_block: Option<BlockNumber>,
 }
 
+struct Pass {
+    /// The last request that had its audit before the pass began.
+    requested_block: BlockNumber,
+    slice_thread: Option<JoinHandle<(Auditor, anyhow::Result<bool>)>>,
+    /// From a failed slice until the end of the next audit.
+    is_suspended: bool,
+    /// Of the last slice.
+    error: Option<String>,
+    read_link_count: u64,
+}
+
 /// Exists while the node leads the sequencer.
 pub(crate) struct AuditSchedule {
-    /// `None` while an audit runs.
+    /// `None` while an audit or a slice runs.
     auditor: Option<Auditor>,
     running: Option<RunningAudit>,
+    pass: Option<Pass>,
+    /// See [`PassStatus::served_block`].
+    pass_served_block: BlockNumber,
     due_time: Instant,
     served_block: BlockNumber,
     /// The requests up to this block were made long before this node led.
@@ -61,6 +78,8 @@ impl AuditSchedule {
         Self {
             auditor: Some(auditor),
             running: None,
+            pass: None,
+            pass_served_block: BlockNumber(0),
             due_time: Instant::now(),
             served_block: BlockNumber(0),
             pending_block: None,
@@ -92,6 +111,7 @@ impl AuditSchedule {
     ) -> Vec<(ShardId, BlockNumber)> {
         let finished = self.running.take_if(|running| running.thread.is_finished());
         let breaks = finished.map(|audit| self.finish_audit(audit, point)).unwrap_or_default();
+        self.finish_slice();
         if requested_block > self.served_block.max(self.expired_block) {
             self.pending_block.get_or_insert(requested_block);
         }
@@ -113,7 +133,55 @@ impl AuditSchedule {
             let requested_block = is_requested.then_some(requested_block.min(block));
             self.running = Some(RunningAudit { thread, block, requested_block });
         }
+        self.start_slice(point);
         breaks
+    }
+
+    fn can_run_pass(&self) -> bool {
+        self.pass_served_block < self.served_block
+            && self.error.is_none()
+            && self.report.as_ref().is_some_and(|report| report.breaks.is_empty())
+            && self.pass.as_ref().is_none_or(|pass| !pass.is_suspended)
+    }
+
+    fn start_slice(&mut self, point: &RestorePoint) {
+        let can_run_pass = self.can_run_pass();
+        let Some(mut auditor) = self.auditor.take_if(|_| can_run_pass) else { return };
+        // A running pass has read some objects before a later request, which therefore gets the next pass.
+        let pass = self.pass.get_or_insert_with(|| {
+            auditor.start_pass();
+            let (slice_thread, is_suspended, error, read_link_count) = Default::default();
+            Pass {
+                requested_block: self.served_block,
+                slice_thread,
+                is_suspended,
+                error,
+                read_link_count,
+            }
+        });
+        if auditor.iter_unread_shards().next().is_none() {
+            self.pass_served_block = pass.requested_block;
+            (self.pass, self.auditor) = (None, Some(auditor));
+            return;
+        }
+        let point = point.clone();
+        pass.slice_thread = Some(thread::spawn(move || {
+            let result = auditor.read_slice(&point);
+            (auditor, result)
+        }));
+    }
+
+    fn finish_slice(&mut self) {
+        let Some(pass) = &mut self.pass else { return };
+        let Some(thread) = pass.slice_thread.take_if(|it| it.is_finished()) else { return };
+        let (auditor, result) = thread.join().expect("a slice does not panic");
+        pass.read_link_count = auditor.count_read_links();
+        self.auditor = Some(auditor);
+        if matches!(result, Ok(true)) {
+            self.due_time = Instant::now();
+        }
+        pass.is_suspended = !matches!(result, Ok(false));
+        pass.error = result.err().map(|error| format!("{error:#}"));
     }
 
     fn finish_audit(
@@ -123,6 +191,9 @@ impl AuditSchedule {
     ) -> Vec<(ShardId, BlockNumber)> {
         let (auditor, result) = audit.thread.join().expect("an audit does not panic");
         self.auditor = Some(auditor);
+        if let Some(pass) = &mut self.pass {
+            pass.is_suspended = false;
+        }
         if let Some(block) = audit.requested_block {
             self.served_block = block;
             // The block may have been published before its request arrived.
@@ -166,7 +237,8 @@ impl AuditSchedule {
     }
 
     pub fn find_error(&self) -> Option<String> {
-        self.error.clone().or_else(|| Some(self.get_limit()?.1.clone()))
+        let error = self.error.clone().or_else(|| Some(self.get_limit()?.1.clone()));
+        error.or_else(|| self.pass.as_ref()?.error.clone())
     }
 
     pub fn get_status(&self) -> AuditStatus {
@@ -177,6 +249,11 @@ impl AuditSchedule {
             audited_block: self.audited_block,
             broken_shard_count: self.report.as_ref().map_or(0, |report| report.breaks.len()),
             intact_block_count: self.report.as_ref().map_or(0, |report| report.intact_block_count),
+            pass: Some(PassStatus {
+                served_block: self.pass_served_block,
+                is_running: self.can_run_pass(),
+                read_link_count: self.pass.as_ref().map_or(0, |pass| pass.read_link_count),
+            }),
         }
     }
 }

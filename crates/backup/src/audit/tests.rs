@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use mergeledger_node::BackupSource;
 use mergeledger_protocol::archive::{ArchivePosition, ArchiveState, ShardArchive};
+use mergeledger_protocol::backup::{AuditStatus, PassStatus};
 use mergeledger_protocol::{config::ClusterConfig, cut::Cut};
 use mergeledger_storage::{
     ArchiveTask, HistoryObjectId, HistoryOptions, MemoryDisk, Store, create_archive_marker,
@@ -397,19 +398,72 @@ fn known_bug_restore_that_needs_an_unnamed_checkpoint_loads_no_foreign_one() {
     assert_ne!(blocks, [BlockNumber(4)], "the plan has the foreign checkpoint");
 }
 
+/// No audit reads an object again, and each slice reads one.
+fn create_sliced_schedule(archive: Archive, point: &RestorePoint) -> AuditSchedule {
+    let (max_reread_bytes, slice_duration) = (0, Duration::ZERO);
+    let mut auditor =
+        Auditor { max_reread_bytes, slice_duration, ..Auditor::new(archive, LINEAGE) };
+    assert_eq!(find_periodic_limit(&mut auditor, point), None);
+    AuditSchedule::from_auditor(auditor, BlockNumber(0))
+}
+
+fn poll_until(
+    schedule: &mut AuditSchedule,
+    (point, requested_block): (&RestorePoint, u64),
+    is_expected: impl Fn(AuditStatus, PassStatus) -> bool,
+) -> PassStatus {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        schedule.poll_audit(point, BlockNumber(requested_block));
+        let status = schedule.get_status();
+        if let Some(pass) = status.pass.filter(|&pass| is_expected(status, pass)) {
+            return pass;
+        }
+        assert!(Instant::now() < deadline, "timeout with {status:?}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
 /// known-6
 #[test]
-#[should_panic(expected = "a corrupt object is called restorable")]
-fn known_bug_requested_audit_finds_silent_corruption_of_an_old_object() {
+fn request_finds_silent_corruption_of_old_objects() {
     let (directory, archive) = create_archive();
     let point = write_large_chain(&archive, 3);
-    let mut auditor = Auditor::new(archive, LINEAGE);
-    // The limit is scaled to 512 KiB, which covers at most one of these objects.
-    auditor.max_reread_bytes /= 128;
-    assert_eq!(find_periodic_limit(&mut auditor, &point), None);
-    flip_last_bit(&get_object_path(directory.path(), 1), |time| time);
-    let limit = auditor.audit_point(&point, true).unwrap().limit;
-    assert!(limit.is_some(), "a corrupt object is called restorable");
+    let mut schedule = create_sliced_schedule(archive, &point);
+    let flip_silently =
+        |block| flip_last_bit(&get_object_path(directory.path(), block), |time| time);
+    [1, 3].into_iter().for_each(flip_silently);
+    for block in [1, 3] {
+        let pass = poll_until(&mut schedule, (&point, 3), |audit, pass| {
+            pass.served_block.0 == 3
+                || audit.broken_shard_count == 1 && audit.intact_block_count == block
+        });
+        assert_eq!(pass.served_block.0, 0, "a corrupt object is called restorable");
+        assert_eq!((pass.is_running, schedule.get_restorable_point().block.0), (false, block - 1));
+        flip_silently(block);
+    }
+    poll_until(&mut schedule, (&point, 3), |_, pass| pass.served_block.0 == 3);
+    assert_eq!((schedule.get_restorable_point().block.0, schedule.find_error()), (3, None));
+}
+
+/// known-6
+#[test]
+fn request_during_a_pass_has_its_audit_at_once_and_then_its_own_pass() {
+    let (directory, archive) = create_archive();
+    let [early_point, point] = [259, 260].map(|block_count| write_chain(&archive, block_count));
+    let mut schedule = create_sliced_schedule(archive, &early_point);
+    poll_until(&mut schedule, (&early_point, 259), |_, pass| pass.read_link_count == 2);
+    corrupt_silently(&get_object_path(directory.path(), 1));
+    // A seal waits only for this.
+    let pass = poll_until(&mut schedule, (&point, 260), |audit, _| {
+        audit.audited_block == Some(BlockNumber(260))
+    });
+    assert!(pass.served_block.0 == 0 && pass.read_link_count <= 3, "{pass:?}");
+    assert_eq!(schedule.get_restorable_point().block.0, 260);
+    let pass = poll_until(&mut schedule, (&point, 260), |audit, pass| {
+        audit.broken_shard_count == 1 || pass.served_block.0 == 260
+    });
+    assert_eq!((pass.served_block.0, schedule.get_restorable_point().block.0), (259, 0));
 }
 
 /// seals-6

@@ -8,6 +8,7 @@ use anyhow::bail;
 use mergeledger_archive::{Archive, ArchiveUrl};
 use mergeledger_backup::back_up_directories;
 use mergeledger_client::{AdminCommand, Client, NodeStatus};
+use mergeledger_protocol::backup::AuditStatus;
 use mergeledger_types::{BlockNumber, Lineage};
 use serde_json::json;
 
@@ -19,6 +20,14 @@ use crate::output::{create_progress_bar, print_result};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// After a failed audit, each new request makes the nodes replace what is missing, and audit again.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The history that the leader must have read again before a command returns.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct RereadOption {
+    /// Do not wait until the leader has read all history again; corruption before the newest 64 MiB may then be missed
+    #[arg(long)]
+    pub skip_old_history: bool,
+}
 
 pub fn create_offline_backup(
     options: &GlobalOptions,
@@ -42,12 +51,13 @@ pub fn create_offline_backup(
 pub async fn create_online_backup(
     options: &GlobalOptions,
     client: &Client,
+    reread: RereadOption,
     handle_statuses: impl FnMut(&[NodeStatus]) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let url = find_archive_url(&get_statuses(client).await)?;
     let block = request_backup(client).await?;
     let spinner = create_progress_bar(&format!("archiving through block {block}"), None);
-    let result = wait_until_restorable(client, block, handle_statuses).await;
+    let result = wait_until_restorable(client, block, reread, handle_statuses).await;
     spinner.finish_and_clear();
     print_backup(options, &url, client.get_lineage().await?, result?)
 }
@@ -108,11 +118,16 @@ impl Progress {
 pub async fn wait_until_restorable(
     client: &Client,
     block: BlockNumber,
+    reread: RereadOption,
     mut handle_statuses: impl FnMut(&[NodeStatus]) -> anyhow::Result<()>,
 ) -> anyhow::Result<BlockNumber> {
     let (mut last_progress, timeout) = (None, client.get_timeout());
     let (mut progress_time, mut request_time) = (Instant::now(), Instant::now());
-    let mut poll_time = Instant::now();
+    let (mut poll_time, mut last_link_count) = (Instant::now(), None);
+    let find_pending_pass = |audit: AuditStatus| {
+        let is_awaited = audit.served_block >= block && !reread.skip_old_history;
+        audit.pass.filter(|pass| is_awaited && pass.served_block < block)
+    };
     loop {
         let statuses = get_statuses(client).await;
         let mut backups = statuses.iter().filter_map(|status| status.backup.as_ref());
@@ -120,6 +135,7 @@ pub async fn wait_until_restorable(
         let is_audited = backups.clone().any(|backup| {
             backup.restorable_block >= block
                 && backup.audit.is_none_or(|it| it.served_block >= block)
+                && backup.audit.and_then(find_pending_pass).is_none()
         });
         if let Some(last) =
             find_restorable_block(statuses.iter()).filter(|&last| is_audited && last >= block)
@@ -128,7 +144,15 @@ pub async fn wait_until_restorable(
         }
         handle_statuses(&statuses)?;
         let progress = Progress::from_statuses(&statuses, block);
-        let auditor = backups.find(|it| it.audit.is_some_and(|audit| audit.is_serving_request));
+        let link_count =
+            backups.clone().find_map(|it| Some(find_pending_pass(it.audit?)?.read_link_count));
+        let has_read_link =
+            link_count.is_some_and(|count| last_link_count.replace(count) != Some(count));
+        let auditor = backups.find(|backup| {
+            backup.audit.is_some_and(|audit| {
+                audit.is_serving_request || find_pending_pass(audit).is_some_and(|it| it.is_running)
+            })
+        });
         let is_stalled = auditor.is_some_and(|backup| backup.is_stalled);
         let poll_duration = std::mem::replace(&mut poll_time, Instant::now()).elapsed();
         if auditor.is_some() {
@@ -138,7 +162,10 @@ pub async fn wait_until_restorable(
                 progress_time += poll_duration;
             }
         }
-        if Some(progress) > last_progress || (progress == Progress::Auditing && !is_stalled) {
+        if Some(progress) > last_progress
+            || has_read_link
+            || (progress == Progress::Auditing && !is_stalled)
+        {
             (last_progress, progress_time) = (Some(progress), Instant::now());
         } else if progress_time.elapsed() >= timeout {
             let stall = if is_stalled { "the archive does not answer the audit; " } else { "" };

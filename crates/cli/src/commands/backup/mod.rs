@@ -16,7 +16,7 @@ use mergeledger_types::{BlockNumber, Lineage};
 use serde_json::json;
 use tokio::task::block_in_place;
 
-use self::create::{create_offline_backup, create_online_backup};
+use self::create::{RereadOption, create_offline_backup, create_online_backup};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::options::GlobalOptions;
 use crate::output::{Table, print_result};
@@ -38,6 +38,8 @@ pub enum Arguments {
         /// Back up stopped nodes through this block although later blocks may be confirmed
         #[arg(long, value_name = "BLOCK", requires = "data_directory")]
         accept_loss_after: Option<BlockNumber>,
+        #[command(flatten)]
+        reread: RereadOption,
     },
     /// List restore points, which map times to blocks
     List(ArchiveOption),
@@ -53,7 +55,7 @@ pub enum Arguments {
         lineage: Option<Lineage>,
     },
     /// End the ledger for good, once all its outcomes are archived; a restore then loses nothing
-    Seal,
+    Seal(RereadOption),
     /// Start a lost or emptied archive again, from the history that the nodes have
     Recreate {
         /// Accept the loss of the blocks that every replica has deleted; their IDs stay in use
@@ -85,13 +87,14 @@ impl ArchiveOption {
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     match arguments {
-        Arguments::Create { data_directory, archive: Some(url), accept_loss_after } => {
+        Arguments::Create { data_directory, archive: Some(url), accept_loss_after, .. } => {
             block_in_place(|| {
                 create_offline_backup(options, &data_directory, &url, accept_loss_after)
             })?;
         }
-        Arguments::Create { archive: None, .. } => {
-            create_online_backup(options, &options.connect_client().await?, |_| Ok(())).await?;
+        Arguments::Create { archive: None, reread, .. } => {
+            create_online_backup(options, &options.connect_client().await?, reread, |_| Ok(()))
+                .await?;
         }
         Arguments::List(archive) => {
             let (url, _) = archive.resolve_url(options).await?;
@@ -106,7 +109,7 @@ pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> Comma
             let statuses = if is_current { &statuses[..] } else { &[] };
             return block_in_place(|| verify::run_command(options, &target, statuses));
         }
-        Arguments::Seal => seal::seal_ledger(options).await?,
+        Arguments::Seal(reread) => seal::seal_ledger(options, reread).await?,
         Arguments::Recreate { declare_lost } => {
             recreate::recreate_archive(options, declare_lost).await?
         }

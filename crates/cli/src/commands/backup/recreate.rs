@@ -10,7 +10,7 @@ use mergeledger_storage::{
 };
 use tokio::task::block_in_place;
 
-use super::create::create_online_backup;
+use super::create::{RereadOption, create_online_backup};
 use super::{find_archive_url, get_statuses};
 use crate::archive_health::find_common_losses;
 use crate::exit::run_admin_command;
@@ -40,7 +40,7 @@ pub async fn recreate_archive(
         }
         Ok(())
     };
-    create_online_backup(options, &client, declare_losses).await
+    create_online_backup(options, &client, RereadOption::default(), declare_losses).await
 }
 
 /// Returns false if a repair has made the nodes' reports obsolete.

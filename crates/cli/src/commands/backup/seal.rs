@@ -9,7 +9,7 @@ use mergeledger_types::BlockNumber;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use super::create::{request_backup, wait_until_restorable};
+use super::create::{RereadOption, request_backup, wait_until_restorable};
 use super::{find_archive_url, get_statuses};
 use crate::archive_health::find_ledger_state;
 use crate::exit::run_admin_command;
@@ -18,14 +18,14 @@ use crate::output::{create_progress_bar, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-pub async fn seal_ledger(options: &GlobalOptions) -> anyhow::Result<()> {
+pub async fn seal_ledger(options: &GlobalOptions, reread: RereadOption) -> anyhow::Result<()> {
     let client = options.connect_client().await?;
     let statuses = get_statuses(&client).await;
     let url = find_archive_url(&statuses)?;
     let lineage = statuses.iter().find_map(|status| status.sequencer.lineage);
     let lineage = lineage.context("the cluster has no ledger")?;
     let spinner = create_progress_bar("sealing the ledger", None);
-    let result = run_remaining_steps(&client, find_ledger_state(&statuses)).await;
+    let result = run_remaining_steps(&client, find_ledger_state(&statuses), reread).await;
     spinner.finish_and_clear();
     let block = result?;
     let value = json!({"block": block, "lineage": lineage, "archive": url});
@@ -37,11 +37,17 @@ pub async fn seal_ledger(options: &GlobalOptions) -> anyhow::Result<()> {
 }
 
 /// The cluster finishes a seal by itself, so a repeated command only waits for it.
-async fn run_remaining_steps(client: &Client, state: LedgerState) -> anyhow::Result<BlockNumber> {
+async fn run_remaining_steps(
+    client: &Client,
+    state: LedgerState,
+    reread: RereadOption,
+) -> anyhow::Result<BlockNumber> {
     if matches!(state, LedgerState::Open | LedgerState::AwaitingHead) {
         // Nothing reopens a ledger, so a broken backup must show before payments end.
         let block = request_backup(client).await?;
-        wait_until_restorable(client, block, |_| Ok(())).await.context("the ledger stays open")?;
+        wait_until_restorable(client, block, reread, |_| Ok(()))
+            .await
+            .context("the ledger stays open")?;
         run_admin_command(client, AdminCommand::Seal).await?;
     }
     let result = tokio::select! {
@@ -64,7 +70,8 @@ async fn wait_for_failure(client: &Client) -> anyhow::Result<LedgerEnd> {
         _ => None,
     };
     let block = timeout(client.get_timeout(), wait_for_state(client, find_block)).await?;
-    let result = wait_until_restorable(client, block, |_| Ok(())).await;
+    let reread = RereadOption { skip_old_history: true };
+    let result = wait_until_restorable(client, block, reread, |_| Ok(())).await;
     // The end of the ledger fails that wait too, and must be seen first.
     sleep(client.get_timeout()).await;
     result?;

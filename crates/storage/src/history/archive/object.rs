@@ -233,6 +233,10 @@ impl HistoryObject {
         Self { last_block, hash, previous_hash, blocks }
     }
 
+    pub fn count_body_bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.body.len() as u64).sum()
+    }
+
     /// Yields the non-empty blocks in `range`, in ascending order. `id` is for errors.
     pub fn into_blocks(
         self,
