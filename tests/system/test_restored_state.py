@@ -100,18 +100,28 @@ def test_second_restore_reports_the_blocks_of_the_first_as_lost():
     check_restore_after_lost_successor(partial(restore_deployment, "first"))
 
 
-@pytest.mark.known_bug("leases-1")
+def restore_second_generation(child_count, archive):
+    """Each further child abandons the previous one."""
+    new_archive = resolve_path("new-archive")
+    new_archive.mkdir()
+    cluster = restore_deployment("parent", archive, new_archive=new_archive)
+    cluster.run_command("backup", "seal")
+    for index in range(child_count):
+        cluster.kill_nodes(1)
+        cluster = restore_deployment(f"child-{index}", new_archive)
+    return cluster
+
+
 @pytest.mark.resources(seconds=25, core_count=1)
 def test_restore_reports_the_blocks_of_a_second_generation_as_lost():
-    def restore_twice(archive):
-        new_archive = resolve_path("new-archive")
-        new_archive.mkdir()
-        parent = restore_deployment("parent", archive, new_archive=new_archive)
-        parent.run_command("backup", "seal")
-        parent.kill_nodes(1)
-        return restore_deployment("child", new_archive)
+    """leases-1"""
+    check_restore_after_lost_successor(partial(restore_second_generation, 1))
 
-    check_restore_after_lost_successor(restore_twice)
+
+@pytest.mark.resources(seconds=35, core_count=1)
+def test_restore_reports_the_blocks_after_a_nested_abandonment_as_lost():
+    """leases-1"""
+    check_restore_after_lost_successor(partial(restore_second_generation, 2))
 
 
 def list_ids_by_shard():

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use mergeledger_protocol::archive::{Seal, SuccessorStart};
+use mergeledger_protocol::archive::{Head, Seal, SuccessorStart};
 use mergeledger_protocol::config::Asset;
 use mergeledger_protocol::early_cuts::{SHORTEST_BLOCK_INTERVAL, count_intervals};
 use mergeledger_storage::{Heads, StorageError};
-use mergeledger_types::{BlockNumber, ShardId};
+use mergeledger_types::{BlockNumber, Lineage, ShardId};
 
-use crate::catalog::list_lineages;
+use crate::catalog::{list_gaps, list_lineages};
 use crate::parallel::{REQUEST_THREAD_COUNT, map_in_parallel};
 use crate::plan::Plan;
 use crate::source::RestoreSource;
@@ -19,6 +19,12 @@ const CLOCK_MARGIN: Duration = Duration::from_secs(3600);
 /// Rounding makes a restore that is repeated before its seal choose the same base, so that nodes keep
 /// a complete one.
 const BASE_BLOCK_MULTIPLE: u64 = 1_000_000;
+
+/// The blocks that are reserved for the descendants of an abandoned cluster. The maximum is 0.4% of
+/// the 12 digits of an object's name. The minimum covers 50 restores, each of which skips under 2
+/// million blocks beyond the elapsed time.
+const MAX_RESERVED_BLOCK_COUNT: u64 = 4_000_000_000;
+const MIN_RESERVED_BLOCK_COUNT: u64 = 100_000_000;
 
 pub(crate) fn read_unix_micros() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
@@ -39,15 +45,31 @@ pub(crate) fn compute_base_block(source: &RestoreSource) -> anyhow::Result<Block
     let mut base_block = point_bound;
     for lineage in list_lineages(&source.archive)? {
         let head = Heads { archive: &source.archive, lineage }.find_newest_intact_head()?;
-        let Some(head) = head.filter(|it| matches!(it.seal, Some(Seal::Restored { .. }))) else {
+        let Some(Head { seal: Some(Seal::Restored { cluster_id, .. }), successor_start, .. }) =
+            head
+        else {
             continue;
         };
         // Release 0.5.0 has recorded nothing, and has chosen its base from the points alone.
         let default = SuccessorStart { base_block: point_bound, unix_micros: now_micros };
-        let start = head.successor_start.unwrap_or(default);
-        base_block = base_block.max(compute_bound(start.base_block, start.unix_micros));
+        let start = successor_start.unwrap_or(default);
+        let mut bound = compute_bound(start.base_block, start.unix_micros);
+        if source.abandoned_cluster == Some(cluster_id) {
+            bound = bound + count_reserved_blocks(source, lineage);
+        }
+        base_block = base_block.max(bound);
     }
     Ok(base_block)
+}
+
+/// Bounds the blocks that the restores of a successor of `lineage`, and of its descendants, have skipped.
+/// This archive has no record of those. They may have abandoned a cluster too, so each generation
+/// reserves a quarter of the previous one's count.
+fn count_reserved_blocks(source: &RestoreSource, lineage: Lineage) -> u64 {
+    let point = source.points.iter().rfind(|point| point.lineage == lineage);
+    let generation = point.map_or(0, |point| list_gaps(point, &source.points).len());
+    (MAX_RESERVED_BLOCK_COUNT / 4u64.saturating_pow(generation as u32))
+        .max(MIN_RESERVED_BLOCK_COUNT)
 }
 
 /// Omits the assets that were created after a block that the operator has chosen.

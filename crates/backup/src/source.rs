@@ -32,6 +32,8 @@ pub struct RestoreSource {
     pub block: BlockNumber,
     /// The operator has named `block`.
     pub(crate) is_chosen_block: bool,
+    /// See [`RestoreTarget::abandoned_cluster`].
+    pub(crate) abandoned_cluster: Option<ClusterId>,
     /// The declared losses through `block`. With any, a restore must inherit the history.
     pub losses: Vec<ShardBlocks>,
     /// The unusable tails without which the default target would be a later block.
@@ -94,7 +96,14 @@ impl RestoreSource {
             let source = Self::new(&archive, &end.point, block.min(end.block))?;
             let tail_errors = if target.block.is_none() { end.errors } else { Vec::new() };
             let is_chosen_block = target.block.is_some();
-            sources.push(Self { points: points.clone(), is_chosen_block, tail_errors, ..source });
+            let (points, abandoned_cluster) = (points.clone(), target.abandoned_cluster);
+            sources.push(Self {
+                points,
+                is_chosen_block,
+                abandoned_cluster,
+                tail_errors,
+                ..source
+            });
         }
         sources.sort_by_key(|source| (Reverse(source.block), !source.losses.is_empty()));
         Ok(sources)
@@ -113,6 +122,7 @@ impl RestoreSource {
             points: Vec::new(),
             block,
             is_chosen_block: false,
+            abandoned_cluster: None,
             losses,
             tail_errors: Vec::new(),
         })
