@@ -73,6 +73,7 @@ A bit flip keeps an object's size and modification time, so `backup create` call
 reading in every audit would only repeat the scrub, on the leader. So a requested audit read unchanged objects for 5 s. 0.4.0 [read all of them](bug-known-6-audit-misses-silent-corruption.md),
 which took 78 s for 1.9 GiB with nothing new, and would take 12 core-hours per day of history. Since the scrub bounds the age of each object's last read, a request reads the unverified objects
 and the newest 64 MiB. Reading everything since the previous request was the other option. It would repeat the read of the verifying replica, at 12 core-hours for each daily backup.
+0.6.0 reads the rest [between the audits](bug-known-6-audit-misses-silent-corruption.md#the-fix-in-060).
 A finding marks its span, and every audit then reads that link until it is intact.
 
 `backup verify` may run without a cluster, so it reports a finding through the archive. Its `.audit` object below `repairs/` changes the span's digest, and a link with such an object is read whole.

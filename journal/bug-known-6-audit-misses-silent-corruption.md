@@ -1,6 +1,6 @@
 # known-6: An archive with silent corruption is called restorable
 
-Status: open for `backup create` and `backup seal`, since 0.5.0. A fix is left to try.
+Status: fixed for `backup create` and `backup seal` in [0.6.0](#the-fix-in-060). For `status`, no fix is possible.
 
 **Found by** the developers of 0.3.0, which are models, as a limit in [backup-audit.md](backup-audit.md).
 
@@ -31,13 +31,26 @@ A replacement is outside the hash chain, but the same reads verify its checksums
 ## The regression in 0.5.0
 
 A model that read the journal listed it. The argument above covers only corruption after a byte's last read, so it does not excuse a command that starts after the corruption.
-`backup create` of 0.4.0 found that, and now misses it outside the newest 64 MiB. `backup seal` uses the same audit, so it can end a ledger whose archive is corrupt. Run `backup verify` first.
+`backup create` of 0.4.0 found that, and that of 0.5.0 misses it outside the newest 64 MiB. `backup seal` uses the same audit, so it can end a ledger whose archive is corrupt.
 
 **The attempt.** With `MAX_REREAD_BYTES` at `u64::MAX`, the audit finds the corruption of the expected failure. That was not kept, for these effects, which follow from the code and were not run:
 
 - The leader runs one audit at a time. For the whole read (78 s for 1.9 GiB in 0.4.0), the restorable block neither rises nor falls, so `status` misses a deleted object too. The operator cannot cancel the read.
 - A seal makes a second request after payments have ended, so the read becomes an outage.
 
-**Left to try.** Read in slices, with a cursor per shard and the ordinary audit between two slices, and serve the request after the last one. Tell the auditor that the ledger is sealing, so that the second request keeps the limit. Neither needs a new message.
+## The fix in 0.6.0
 
-**Test.** The expected failure `known_bug_requested_audit_finds_silent_corruption_of_an_old_object`, with the limit scaled down.
+A request's audit is unchanged. After it, the leader reads the history that the audit has skipped, in a *pass*. The pass runs in slices of 1 s, with a cursor per shard, and a due or requested audit precedes each slice.
+So the restorable block rises and falls as usual. The second request of a seal waits for at most one slice, because the seal needs only the audited block. The auditor therefore need not know about the seal.
+
+- A corrupt link is marked in its span, and suspends the pass until an audit finds it repaired or declared lost. A failed read suspends it until the next audit.
+- `status` has the new field `audit.pass`, and the commands wait for its `served_block`. A running pass does not count towards `--timeout` unless the archive stalls, and each link that it reads restarts that timeout.
+- A request that arrives during a pass gets the next one, because the first has read some objects before that request.
+- A new leader starts again. The command repeats its request if that has expired.
+- No existing option let an emergency seal avoid the read, so both commands have `--skip-old-history`. They then wait only for the audit, as in 0.5.0.
+
+**Cost.** Both commands again take time in proportion to the archive, at up to 24 MiB/s per core of the leader, and for up to two passes. The request has no field for the option, so the leader reads everything
+also with `--skip-old-history`, or after an interrupted command.
+
+**Tests.** `test_backup_and_seal_find_silent_corruption_of_old_history` fails without the fix. `request_finds_silent_corruption_of_old_objects` replaces the expected failure, with two corrupt objects instead of one.
+`request_during_a_pass_has_its_audit_at_once_and_then_its_own_pass` covers the slices.
