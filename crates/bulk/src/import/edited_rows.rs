@@ -130,7 +130,7 @@ async fn check_log_rows(client: &Client, rows: Vec<LogRow>) -> Result<(), BulkEr
             return Err(BulkError::Malformed { line: row.line, message });
         }
         if stored.is_none()
-            && has_hidden_ids(client.get_scope())
+            && !client.get_scope().can_read_all()
             && parse_pair(client, row).is_some_and(|pair| !complete_parents.contains(&pair.0))
         {
             return Err(create_hidden_record_error(row.line, &row.id));

@@ -21,7 +21,7 @@ pub(super) fn has_hidden_ids(scope: &Scope) -> bool {
 pub(super) struct SettlementLookup {
     /// By parent and key. Omits the pairs that have no readable outcome.
     pub records: HashMap<SettlementPair, StoredOperation>,
-    /// The parents that are readable, with all of their committed settlements.
+    /// The parents that are readable, with all of their committed settlements under the scope's own keys.
     pub complete_parents: HashSet<PaymentId>,
 }
 
@@ -35,7 +35,9 @@ pub(super) async fn find_settlements(
     for chunk in parents.chunks(MAX_CALL_PARENT_COUNT) {
         for list in client.read_settlements(chunk, consistency).await?.into_iter().flatten() {
             let commits = list.settlements.iter().filter(|it| it.outcome.get_refusal().is_none());
-            if list.state.is_none_or(|it| commits.count() >= it.settlement_count as usize) {
+            if !has_hidden_ids(client.get_scope())
+                || list.state.is_none_or(|it| commits.count() >= it.settlement_count as usize)
+            {
                 lookup.complete_parents.insert(list.payment.operation.id);
             }
             for stored in list.settlements {

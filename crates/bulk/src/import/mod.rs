@@ -12,6 +12,7 @@ mod entry;
 mod input_file;
 mod key_lookup;
 mod moved_amounts;
+mod number_format;
 mod payments;
 mod plan;
 mod planner;

@@ -154,9 +154,37 @@ impl PaymentRecord {
             .map_or((key, None), |it| (it.parent.derive_settlement_id(key), Some((it.parent, key))))
     }
 
+    /// Returns whether this row would repeat what `stored` has moved or held. Ignores what a spreadsheet
+    /// can change together with the `id`: `code`, `reference`, `memo`, the expiry and the order of legs.
+    pub fn has_same_movement(&self, stored: &StoredOperation, scope: &Scope) -> bool {
+        match (&self.0.body, &stored.operation.body) {
+            // `scope` can hide stored legs, and adjacent payments merge if their IDs round to one number.
+            (Body::Transfer { legs, .. }, Body::Transfer { legs: stored_legs, .. }) => {
+                stored_legs.iter().all(|leg| legs.contains(leg))
+            }
+            (Body::Mint(own), Body::Mint(other)) | (Body::Burn(own), Body::Burn(other)) => {
+                (own.account, own.amount, own.asset) == (other.account, other.amount, other.asset)
+            }
+            (Body::Sweep(own), Body::Sweep(other)) => {
+                (own.from, own.to, own.asset, own.keep, own.max_amount)
+                    == (other.from, other.to, other.asset, other.keep, other.max_amount)
+            }
+            (Body::Hold(own), Body::Hold(other)) => {
+                (own.from, own.to, own.amount, own.asset)
+                    == (other.from, other.to, other.amount, other.asset)
+            }
+            (Body::Settlement(own), Body::Settlement(other)) => {
+                let (code, reference, memo) = (other.code, other.reference, other.memo.clone());
+                let settlement = Settlement { code, reference, memo, ..*own.clone() };
+                Self(settlement.into_operation(), self.1).has_same_content(stored, scope)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether `stored` has this row's request, except for the key of a settlement.
     /// `scope` can hide a part of the stored request, so the row's request passes the same filter.
-    pub fn has_same_content(&self, stored: &StoredOperation, scope: &Scope) -> bool {
+    fn has_same_content(&self, stored: &StoredOperation, scope: &Scope) -> bool {
         let is_stored_request = |body: &Body| stored.to_view().body.is_same_request(body.into());
         if is_stored_request(&self.0.body) {
             return true;

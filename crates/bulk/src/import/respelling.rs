@@ -1,9 +1,11 @@
-//! Finds payments that were paid under an ID with other leading zeros, or in another case.
+//! Finds payments that were paid under an ID with other leading zeros, in another case, or as another
+//! notation of a number.
 //!
 //! Such IDs are different IDs, and making them equal would change stored IDs. So the check looks the
 //! other spellings up. Every number is looked up in the widths of real reference formats. The wider
 //! ones are too many for a large file, so a sample shows which of them to look up for all rows.
-//! Mixed cases are too many even for one ID, so only an earlier run's results lead to them.
+//! Mixed cases are too many even for one ID, and a number's value does not show its former notation,
+//! so only an earlier run's results lead to those.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -11,9 +13,10 @@ use std::hash::BuildHasher;
 use foldhash::{HashSet, quality::FixedState};
 use mergeledger_client::Client;
 use mergeledger_schema::{MAX_ID_BYTES, OperationId, quote_text, unescape_formula};
-use mergeledger_types::PaymentId;
+use mergeledger_types::{MAX_LEG_COUNT, PaymentId};
 
 use super::key_lookup::{SettlementPair, find_operations};
+use super::number_format::list_reformatted_numbers;
 use super::results::{list_results_paths, open_results};
 use super::spill_map::SpillMap;
 use super::{Entry, ImportOptions, Record};
@@ -30,35 +33,55 @@ pub(super) const MAX_RESPELLING_COUNT: usize = 1 << 20;
 
 /// The most entries of [`EarlierSpellings`] in memory.
 const MAX_RESIDENT_SPELLING_COUNT: usize = 1 << 18;
+/// Bounds the IDs that are kept for one rounded number. More would be too many legs, or a repeated ID.
+const MAX_ROUNDED_SPELLING_COUNT: usize = 2 * MAX_LEG_COUNT;
 
-/// The IDs of earlier results that no other lookup finds, by [`hash_folded_id`], separated by line breaks.
+/// The IDs of earlier results that no other lookup finds, separated by line breaks.
+/// The keys are the [`hash_folded_id`] of each text that an ID can become.
 pub(super) struct EarlierSpellings(SpillMap<String>);
 
 impl EarlierSpellings {
     pub fn read_results<R: Record>(options: &ImportOptions) -> Result<Self, BulkError> {
-        let mut map = SpillMap::<String>::new(MAX_RESIDENT_SPELLING_COUNT);
+        let mut spellings = Self(SpillMap::new(MAX_RESIDENT_SPELLING_COUNT));
         let paths = if R::HAS_TEXT_IDS { list_results_paths(options) } else { Vec::new() };
         for mut reader in paths.iter().filter_map(|path| open_results(path)) {
             // A killed run can leave an incomplete last row.
             while let Ok(Some(row)) = reader.read_row() {
                 let id = unescape_formula(row.get_text(0).unwrap_or_default());
-                if is_always_looked_up(&id) || OperationId::derive_payment_id(&id).is_err() {
+                if OperationId::derive_payment_id(&id).is_err() {
                     continue;
                 }
-                let key = hash_folded_id(&id);
-                let spellings = map.find_value(key)?.unwrap_or_default();
-                if !spellings.lines().any(|spelling| spelling == id) {
-                    map.insert_value(key, spellings + &id + "\n")?;
+                if !is_always_looked_up(&id) {
+                    spellings.insert_spelling(&id, &id, usize::MAX)?;
+                }
+                for number in list_reformatted_numbers(&id) {
+                    if fold_id(&number) != fold_id(&id) {
+                        spellings.insert_spelling(&number, &id, MAX_ROUNDED_SPELLING_COUNT)?;
+                    }
                 }
             }
         }
-        Ok(Self(map))
+        Ok(spellings)
     }
 
+    fn insert_spelling(&mut self, text: &str, id: &str, max_count: usize) -> Result<(), BulkError> {
+        let key = hash_folded_id(text);
+        let spellings = self.0.find_value(key)?.unwrap_or_default();
+        if spellings.lines().count() < max_count && spellings.lines().all(|it| it != id) {
+            self.0.insert_value(key, spellings + id + "\n")?;
+        }
+        Ok(())
+    }
+
+    /// Two numbers that only round to the same value, such as consecutive ones, are not spellings.
     fn list_spellings(&self, id: &str) -> Result<Vec<String>, BulkError> {
         let (spellings, folded_id) = (self.0.find_value(hash_folded_id(id))?, fold_id(id));
+        let can_become_id = |spelling: &&str| {
+            fold_id(spelling) == folded_id
+                || list_reformatted_numbers(spelling).iter().any(|number| number == id)
+        };
         let spellings = spellings.iter().flat_map(|spellings| spellings.lines());
-        Ok(spellings.filter(|it| fold_id(it) == folded_id).map(str::to_owned).collect())
+        Ok(spellings.filter(can_become_id).map(str::to_owned).collect())
     }
 }
 
@@ -82,7 +105,7 @@ fn hash_folded_id(id: &str) -> u64 {
     FixedState::default().hash_one(fold_id(id))
 }
 
-/// A row whose `id` is unused, and whose content has committed under `paid_id`.
+/// A row whose `id` is unused, and whose movement of money has committed under `paid_id`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Respelling {
     line: u64,
@@ -95,8 +118,8 @@ impl Respelling {
         let (id, paid_id) = (quote_text(&self.id), quote_text(&self.paid_id));
         let message = format!(
             "the payment {id} was already paid under the id {paid_id}, so a spreadsheet may have \
-             changed the leading zeros or the case; restore them in every row, or give a new \
-             payment another id"
+             changed the leading zeros, the case or the number format; restore the id in every row, \
+             or give a new payment another id"
         );
         BulkError::Malformed { line: self.line, message }
     }
@@ -195,7 +218,7 @@ impl SpellingSearch<'_> {
                 let Some(stored) = stored else { continue };
                 self.stored_widths.insert(paid_id.len());
                 if stored.outcome.get_refusal().is_none()
-                    && payment.has_same_content(&stored, self.client.get_scope())
+                    && payment.has_same_movement(&stored, self.client.get_scope())
                 {
                     let (line, id) = (entry.lines[0], entry.id.clone());
                     self.respellings.push(Respelling { line, id, paid_id });

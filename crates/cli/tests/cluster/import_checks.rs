@@ -284,6 +284,53 @@ fn any_spelling_in_the_earlier_results_is_found() {
     }
 }
 
+/// Imports `rows` over the earlier ones. Their amounts add up to 10.
+#[track_caller]
+fn import_annotated_rows(cluster: &TestCluster, rows: &str, exit_code: i32) -> String {
+    let header =
+        "id,kind,from,to,amount,reference,memo,settled_payment_id,expires_in_seconds,asset";
+    let rows = String::from_iter(rows.split('|').map(|row| format!("{row},XTS\n")));
+    cluster.write_file("p.csv", format!("{header}\n{rows}"));
+    cluster.run_text("import payments p.csv --expected-total 10", exit_code)
+}
+
+/// connect-1.
+#[test]
+fn row_that_a_spreadsheet_has_reformatted_is_not_paid_again() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 1000), (2, 0), (3, 0)]);
+    cluster.run_json("pay --id order --from 1 --to 2 --amount 100");
+    for (original, reformatted) in [
+        ("0022,,1,2,10,1234567890123456789,0022,,", "22,,1,2,10,1234567890123450000,22,,"),
+        ("inv-a,mint,,2,10,,rent,,", "INV-A,mint,,2,10,,RENT,,"),
+        ("0024,hold,1,2,10,,2027-01-05,,900", "24,hold,1,2,10,,1/5/2027,,901"),
+        ("0025,,1,3,6,,,,|0025,,1,2,4,,,,", "25,,1,2,4,,,,|25,,1,3,6,,,,"),
+        ("0026,refund,,,10,,0026,order,", "26,refund,,,10,,26,order,"),
+        ("+4915112345,,1,2,10,,,,", "4915112345,,1,2,10,,,,"),
+        ("2027.10,refund,,,10,,,order,", "2027.1,refund,,,10,,,order,"),
+        (
+            "1234567890123456789,,1,2,4,,,,|1234567890123456790,,1,3,6,,,,",
+            "1234567890123450000,,1,2,4,,,,|1234567890123450000,,1,3,6,,,,",
+        ),
+    ] {
+        import_annotated_rows(&cluster, original, 0);
+        let text = import_annotated_rows(&cluster, reformatted, 1);
+        assert!(text.contains("was already paid under the id"), "{text}");
+    }
+}
+
+#[test]
+fn equal_payments_under_similar_numbers_are_all_paid() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 1000), (2, 0)]);
+    let ids =
+        "1234567890123450000 1234567890123450001 1234567890123450002 2027.1 2027.10 00e1 00e2";
+    for id in ids.split(' ') {
+        import_annotated_rows(&cluster, &format!("{id},,1,2,10,,,,"), 0);
+    }
+    assert_eq!(cluster.export_balances()[&2], 70);
+}
+
 #[test]
 #[should_panic(expected = "the check missed the paid spelling")]
 fn known_bug_id_with_over_32_digits_outside_the_sample_is_found() {

@@ -164,6 +164,28 @@ fn edited_row_whose_original_is_unreadable_is_not_applied_again() {
     import_rows(&cluster, "e,refund,,,40,XTS,order-1", RESTRICTED_PROFILE, 0);
 }
 
+/// connect-7.
+#[test]
+fn edited_row_of_a_namespace_is_not_applied_again_if_its_first_parent_is_unreadable() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 100), (2, 0), (3, 100), (4, 0)]);
+    for (name, accounts) in [("wide", "1-4"), ("narrow", "3-4")] {
+        cluster.run_json(&format!(
+            "certificate issue --name {name} --role pay --namespace shop --read-accounts {accounts}"
+        ));
+    }
+    cluster.run_json("certificate issue --name bank --role pay --namespace bank");
+    let [original, edited] = [(1, 2), (3, 4)].map(|(from, to)| {
+        let leg = format!("--from {from} --to {to} --amount 100");
+        cluster.run_json(&format!("--profile bank.toml pay --id order-{from} {leg}"));
+        let parent = cluster.run_json(&format!("--profile bank.toml payment get order-{from}"));
+        format!("a,refund,,,40,XTS,{}", parent["uuid"].as_str().unwrap())
+    });
+    import_rows(&cluster, &original, "--profile wide.toml --results /dev/null", 0);
+    let text = import_rows(&cluster, &edited, "--profile narrow.toml", 1);
+    assert!(text.contains("read ranges can hide that record"), "{text}");
+}
+
 /// Derives the same settlement ID for `order-1` as the key `007`.
 const COLLIDING_KEY: &str = "1f67b3b7-a4a4-4073-f4ed-2ba35eea370c";
 
