@@ -36,6 +36,6 @@ The restored ledger then sustained `national` on 4M further accounts at 200,000/
 ## A first run, which did not finish
 
 It offered 750,000/s for 240 s with `local_history_mib = 1024`, and had no injected fault, because its script awaited a line that `bench` never prints.
-The store's disk filled at about second 160, and had room again when MinIO emptied its trash. `status` named the error, the restorable block stood still, and the archive then caught up by itself.
+The store's disk filled during the run, and later had room again, presumably because MinIO had emptied its trash. `status` named the error, the restorable block stood still, and the archive then caught up by itself.
 The writes' p99 was 375 ms and none was unknown, but the slowest took 192 s. Presumably those needed deleted history from the saturated store; that was not traced.
 The verification was stopped, because four generators were each reading 16 GB through that one tunnel. Stolen time was not recorded.
