@@ -21,6 +21,7 @@ from harness.local_cluster import start_local_cluster
 from harness.network import forward_data, start_proxy
 from harness.operations import build_mint, build_transfer
 from harness.programs import TARGET_DIRECTORY, resolve_path, start_program, start_thread
+from harness.small_ledger import start_small_ledger
 
 INDEX_READER = TARGET_DIRECTORY / "debug/examples/index_reader"
 SINGLE_NODE_OPTIONS = ["--nodes", 1, "--workers", 1]
@@ -335,3 +336,37 @@ def test_audit_of_the_index_does_not_count_duplicates_as_lost_rows():
         # Account 2 has the row indices 1 and 2, whose sum equals that of the other two.
         cluster.run_command("pay", "--from", 1, "--to", 2, "--amount", 1000, "--leg", "2:3:30")
     check_repeated_loss(cluster, "DELETE WHERE account = 2")
+
+
+@pytest.mark.known_bug("connect-4")
+@pytest.mark.resources(seconds=40)
+def test_zeroed_primary_index_of_clickhouse_gives_the_right_balance_or_an_error():
+    accounts, generator = range(1, 21), random.Random(1)
+    cluster, clickhouse = start_small_ledger(dict.fromkeys(accounts, 10**9)), ClickHouse()
+    Indexer(cluster, clickhouse.port)
+    cluster.commit_operations(
+        [build_transfer(*generator.sample(accounts, 2)) for _ in range(10_000)]
+    )
+    wait_for_index(cluster)
+    # A later merge would write a new primary index.
+    clickhouse.run_statement("OPTIMIZE TABLE mergeledger.entries PARTITION 0 FINAL")
+    clickhouse.process.kill()
+    clickhouse.process.wait()
+    paths = list(Path("clickhouse/data/mergeledger/entries").glob("*/primary.idx"))
+    require_condition(bool(paths), "the table `entries` has no primary index")
+    for path in paths:
+        path.write_bytes(bytes(path.stat().st_size))
+    clickhouse.start_server()
+
+    def read_balance(account):
+        status, reply = cluster.send_request(f"/v1/accounts/{account}/balance")
+        return reply["balance"] if status == 200 else None
+
+    poll_until(lambda: read_balance(1) is not None, 120)
+    ledger_accounts = cluster.fetch_json(f"/v1/accounts?ids={','.join(map(str, accounts))}")
+    wrong_accounts = [
+        account["id"]
+        for account in ledger_accounts["accounts"]
+        if read_balance(account["id"]) not in (None, account["balance"])
+    ]
+    check_promise(not wrong_accounts, f"the accounts {wrong_accounts} have wrong balances")

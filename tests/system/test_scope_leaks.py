@@ -52,6 +52,25 @@ def test_refusal_by_two_payees_does_not_depend_on_a_hidden_balance():
     check_promise(refusals[0] == refusals[1], f"the amounts 60 and 61 got {refusals}")
 
 
+def test_denied_refund_of_a_capture_is_not_found_only_for_another_namespace():
+    """final-1"""
+    cluster, token = start_scoped_ledger("shop")
+    parents = {"shop": (403, "account_not_permitted"), "other": (404, "payment_not_found")}
+    for namespace, expected in parents.items():
+        owner = cluster.create_token(f"{namespace}-owner", "pay", "--namespace", namespace)
+        hold = build_hold(7, 5, to="8") | {"id": "order"}
+        require_condition(
+            cluster.submit_operations([hold], token=owner)[0]["status"] == "committed", "no hold"
+        )
+        path = "/v1/payments/order/captures"
+        status, capture = cluster.send_request(path, {}, key="shipment", token=owner)
+        require_condition(status == 201, f"{path}: expected status 201, got {status} {capture}")
+        path = f"/v1/payments/{capture['settlement_id']}/refunds"
+        status, reply = cluster.send_request(path, {}, key="return", token=token)
+        actual = (status, reply.get("code"))
+        check_promise(actual == expected, f"{namespace}: expected {expected}, got {actual}")
+
+
 def test_repeated_settlement_key_reveals_no_hidden_amount():
     """clocks-5"""
     cluster, token = start_scoped_ledger("global")

@@ -217,7 +217,8 @@ impl Scope {
         }
     }
 
-    fn owns_record(&self, record: RecordView) -> bool {
+    /// Like [`Self::owns_id`], also for a settlement, whose ID has no namespace.
+    pub fn owns_record(&self, record: RecordView) -> bool {
         self.owns_id(record.body.get_settlement().map_or(record.id, |it| it.key))
     }
 

@@ -120,11 +120,16 @@ impl ParentSearch<'_> {
     ) -> Result<Option<ParentState>, RefusalReason> {
         let settled_state = records.find_settled_state(settlement.parent);
         let Some(parent) = records.find_record(settlement.parent) else { return Ok(settled_state) };
-        // Any other refusal would reveal that the parent exists.
-        let body = parent.to_view().body;
-        if scope
-            .is_some_and(|it| !it.is_party(settlement.parent, |is_own| body.names_account(is_own)))
+        let record = parent.to_view();
+        if let Some(scope) = scope
+            && !scope.is_party(settlement.parent, |is_own| record.body.names_account(is_own))
         {
+            // Only a settlement's key has its namespace, and a `ParentState` lacks that key.
+            if scope.owns_record(record) {
+                return ParentState::from_record(parent)
+                    .and(Err(RefusalReason::AccountNotPermitted));
+            }
+            // Any other refusal would reveal that the parent exists.
             return Err(RefusalReason::PaymentNotFound);
         }
         Ok(settled_state.or(ParentState::from_record(parent)?))
