@@ -117,6 +117,19 @@ def test_silent_gateway_is_bypassed(cluster, start_driver, start_proxy, accounts
     assert (len(set(used_ports)), cluster.get_balance(accounts[1])) == (2, 1)
 
 
+def test_gateway_that_replies_with_only_unknown_is_bypassed(start_driver, start_proxy, accounts):
+    # The first URL is random, so the proxy that gets the first request has no outcomes.
+    used_ports = []
+
+    def reply_with_unknown_once(handler):
+        used_ports.append(handler.server.server_port)
+        (replace_result_with_unknown if len(used_ports) == 1 else Handler.forward_reply)(handler)
+
+    urls = [start_proxy(itertools.repeat(reply_with_unknown_once)).url for _ in range(2)]
+    assert start_driver(urls).submit_operation(create_transfer(accounts))["status"] == "committed"
+    assert used_ports[0] != used_ports[1]
+
+
 def test_timeout_gives_unknown_and_fails_reads(start_driver, start_proxy, accounts):
     proxy, transfer = (
         start_proxy(itertools.repeat(Handler.withhold_reply)),

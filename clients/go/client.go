@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -193,6 +194,10 @@ func decodeResults(body []byte, calls []*call[row, Result]) ([]Result, error) {
 		if result.Status == noStatus || result.ID != expected.id || result.Key != expected.key {
 			return nil, fmt.Errorf("the result for %q answers the operation %q", result.ID+result.Key, expected.id+expected.key)
 		}
+	}
+	// Another gateway may reach the nodes that this one does not.
+	if !slices.ContainsFunc(reply.Results, func(result Result) bool { return result.Status != Unknown }) {
+		return nil, errors.New("every result is unknown")
 	}
 	return reply.Results, nil
 }

@@ -9,7 +9,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // createClient returns a client whose server calls beforeReply, and then commits every operation.
@@ -104,5 +107,38 @@ func TestOnlyLargeBodyHasItsOwnConnection(t *testing.T) {
 		if err != nil || response.Proto != expected {
 			t.Errorf("%d bytes got %+v and %v, expected %s", bodyBytes, response, err, expected)
 		}
+	}
+}
+
+func TestTimeoutOfAReusedConnectionClosesTheIdleOnes(t *testing.T) {
+	const connectionCount = 10
+	var barrier, callers sync.WaitGroup
+	var pooledAddresses sync.Map
+	var silentRequestCount atomic.Int32
+	barrier.Add(connectionCount)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/fill-pool" {
+			pooledAddresses.Store(request.RemoteAddr, true)
+			barrier.Done()
+			barrier.Wait()
+		} else if _, isPooled := pooledAddresses.Load(request.RemoteAddr); isPooled {
+			silentRequestCount.Add(1)
+			<-request.Context().Done()
+		}
+	}))
+	defer server.Close()
+	client, _ := NewClient(Config{URLs: []string{server.URL}, AttemptTimeout: time.Minute})
+	callers.Add(connectionCount)
+	for range connectionCount {
+		go func() {
+			defer callers.Done()
+			client.transport.sendAttempt(t.Context(), server.URL, &request{path: "/fill-pool"})
+		}()
+	}
+	callers.Wait()
+	client.transport.attemptTimeout = 200 * time.Millisecond
+	err := client.transport.sendRequest(t.Context(), &request{decodeReply: func([]byte) error { return nil }})
+	if count := silentRequestCount.Load(); err != nil || count > 1 {
+		t.Fatalf("got %v after %d silent connections, expected at most 1", err, count)
 	}
 }

@@ -150,8 +150,11 @@ func (t *transport) sendRequest(ctx context.Context, r *request) error {
 func (t *transport) sendAttempt(ctx context.Context, baseURL string, r *request) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.attemptTimeout+r.wait)
 	defer cancel()
-	var hasConnection atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+	var hasConnection, isReused atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		hasConnection.Store(true)
+		isReused.Store(info.Reused)
+	}}
 	method := http.MethodPost
 	if r.body == nil {
 		method = http.MethodGet
@@ -177,6 +180,10 @@ func (t *transport) sendAttempt(ctx context.Context, baseURL string, r *request)
 	if err == nil {
 		defer response.Body.Close()
 		body, err = io.ReadAll(response.Body)
+	}
+	// After a load balancer's failover, the other idle connections are silent too.
+	if err != nil && isReused.Load() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		roundTripper.CloseIdleConnections()
 	}
 	r.mayApply = r.mayApply || (err != nil && hasConnection.Load())
 	return response, body, err

@@ -3,6 +3,8 @@
 import time
 from datetime import UTC, datetime, timedelta
 
+import pytest
+
 from mergeledger import Capture, Hold, Leg, Refund, Transfer, UpdateAccount, Void, derive_uuid
 
 
@@ -80,3 +82,15 @@ def test_lookups_of_one_id_share_no_value(client, accounts):
     first, second = client.get_payments([payment_id, payment_id])
     first.fields["legs"].clear()
     assert len(second.fields["legs"]) == 1
+
+
+def test_key_or_parent_over_255_bytes_raises_and_names_its_uuid(client, accounts):
+    text, payment = "é" * 128, Transfer([Leg(*accounts, 10, 1)])
+    assert client.submit(payment).status == "committed"
+    for payment_id, key in [(payment.id, text), (text, "key")]:
+        with pytest.raises(ValueError, match=derive_uuid(text)):
+            client.refund_payment(payment_id, key=key, amount=1)
+    for key in (derive_uuid(text), "k" * 255):
+        assert client.refund_payment(payment.id, key=key, amount=1).status == "committed"
+        assert client.submit(Refund(payment.id, 1, key=key)).replayed
+    assert client.get_account(accounts[1]).balance == 8

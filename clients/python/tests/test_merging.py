@@ -67,3 +67,24 @@ def test_sending_thread_does_not_wait_for_the_retry_of_another_call(monkeypatch)
     has_returned.set()
     assert (fast, run_coroutine(resolve_outcome(slow))) == (None, None)
     assert slow is not None
+
+
+def test_cancelled_retry_task_gives_its_callers_unknown(monkeypatch):
+    async def submit_transfers():
+        retry_task = asyncio.get_running_loop().create_future()
+
+        async def send_attempt(url, body, headers, timeout):
+            if len(json.loads(body)["operations"]) == 1:
+                retry_task.set_result(asyncio.current_task())
+                await asyncio.Future()
+            results = [{"id": "a", "status": "committed"}, {"id": "b", "status": "unknown"}]
+            return Response(200, {}, json.dumps({"results": results}).encode())
+
+        async with AsyncClient("http://localhost", "token") as client:
+            monkeypatch.setattr(client._backend, "send_attempt", send_attempt)
+            transfers = [Transfer([Leg(1, 2, 1, 1)], id=id) for id in "ab"]
+            callers = asyncio.gather(*map(client.submit, transfers), return_exceptions=True)
+            (await retry_task).cancel()
+            return [getattr(result, "status", result) for result in await callers]
+
+    assert asyncio.run(submit_transfers()) == ["committed", "unknown"]

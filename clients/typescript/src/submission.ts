@@ -1,7 +1,7 @@
 import { setTimeout } from "node:timers/promises";
 
 import { bisectAfterError, type Call } from "./batcher.js";
-import { UnavailableError } from "./errors.js";
+import { ApiError, UnavailableError } from "./errors.js";
 import { REMAINDER_RETRY_DELAY_MS, type Request, type Transport } from "./transport.js";
 import type { Result } from "./types.js";
 
@@ -75,4 +75,7 @@ function checkResults(results: Result[], calls: Call<Row, Result>[]): void {
       throw new Error(`the result for ${id ?? key} answers the operation ${row.id ?? row.key}`);
     }
   });
+  // Another gateway may reach the nodes that this one does not. An `ApiError` moves only this request.
+  if (results.every((result) => result.status === "unknown"))
+    throw new ApiError(200, "unknown", "every result is unknown");
 }

@@ -54,6 +54,7 @@ from mergeledger.results import (
     Status,
 )
 
+_MAX_ID_BYTES = 255
 _MAX_URL_ID_COUNT = 100
 """More account IDs could exceed a proxy's limit on the request line."""
 _MAX_LOOKUP_ID_COUNT = 10_000
@@ -361,9 +362,11 @@ class ClientCore:
 
     async def _settle_payment(self, payment_id: str, settlement: Settlement) -> SettlementResult:
         key, body = settlement.key, settlement.encode_json()
-        # The header carries the key's UUID, so the gateway cannot detect an empty key.
+        # The header carries the key's UUID, so the gateway cannot check the key's length.
         if not key:
             return SettlementResult("", "invalid", field="key", message="key must not be empty")
+        _check_id_length("key", key)
+        _check_id_length("the payment's ID", payment_id)
         for name in ("type", "key", "hold_id", "payment_id"):
             body.pop(name, None)
         attempts, key_uuid = AttemptHistory(), derive_uuid(key)
@@ -441,6 +444,15 @@ class ClientCore:
 def _check_payment_id(payment_id: str) -> None:
     if not isinstance(payment_id, str):
         raise TypeError(f"payment_id must be a string, got {type(payment_id).__name__}")
+
+
+def _check_id_length(name: str, text: str) -> None:
+    """`invalid` would state that the key is unused, but release 0.5.0 has committed such texts."""
+    if (byte_count := len(text.encode())) > _MAX_ID_BYTES:
+        raise ValueError(
+            f"{name} must have at most {_MAX_ID_BYTES} bytes, got {byte_count}; pass its "
+            f"derive_uuid, {derive_uuid(text)}, because any other text can settle twice"
+        )
 
 
 def _split_lookup_ids(payment_ids: Iterable[str]) -> Iterator[list[str]]:

@@ -67,6 +67,9 @@ def _check_results(rows: Sequence[Row], reply: dict[str, Any]) -> None:
             actual = actual[0] or expected_id, actual[1] or expected_key
         if actual != expected:
             raise ValueError(f"the result for the ID and key {actual} answers {expected}")
+    # Another gateway may reach the nodes that this one does not.
+    if all(fields["status"] == "unknown" for fields in results):
+        raise ValueError("every result is unknown")
 
 
 class Submitter:

@@ -119,7 +119,7 @@ class Transport:
                         check_reply(fields)
                         return fields
                     except ValueError as error:
-                        failure += f", in a malformed reply: {error}"
+                        failure += f", in an unusable reply: {error}"
                 else:
                     failure += f": {response.data[:_MAX_FAILURE_BYTES].decode(errors='replace')}"
                 attempts.may_apply |= response.status not in _UNSUBMITTED_STATUSES

@@ -103,7 +103,15 @@ class _AsyncBackend:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        return partial(asyncio.shield, task)
+
+        async def get_value() -> Value:
+            # `wait` passes a cancellation neither from a caller to `task`, nor in reverse.
+            await asyncio.wait([task])
+            if task.cancelled():
+                raise UnavailableError("the retry's task was interrupted")
+            return task.result()
+
+        return get_value
 
     def create_batcher(
         self, handle_batch: BatchHandler[Item, Value]
