@@ -73,7 +73,7 @@ def test_installed_library_runs_its_example(cluster, repository, tmp_path, langu
     example = "\n".join(re.findall(rf"(?s)```{language}\n(.*?)```", readme))
     # The examples have equal IDs, so each run gets its own accounts and keys.
     payer, payee = generate_account_id(), generate_account_id()
-    example = example.replace("1001", payer).replace("1002", payee)
+    example = re.sub("100[12]", lambda match: payer if match[0] == "1001" else payee, example)
     (tmp_path / file_name).write_text(example.replace("order-", f"{payer}-"))
     variables = {
         "SOURCE": str(repository),
