@@ -46,7 +46,7 @@ The developer `manual`, a model, checked each against the documents and the bina
 | 12 | `local start` named XTS for a restored ledger. | Code: it names no asset. |
 | 13 | The restore of a sealed ledger said that outcomes are lost. | Code: only with `--accept-loss-after`. The test of 11. Backup says that blocks after a seal are empty. |
 | 14 | A second restore did not always name the successor that it would end. | Code: the error names every such ledger. The test of 11. |
-| 15 | `backup list` had one block under two dates. | Backup says that a time can be late by a downtime. A restore point has no time for its block, only for its last cut. |
+| 15 | `backup list` had one block under two dates. | Code: a block is listed once, with its earlier time. Test: `block_with_two_restore_points_is_listed_with_the_earlier_time`. A point records only the time of its last cut, so a block that is first archived after a downtime is still late, as Backup says. |
 | 16 | "Resend it" was unsafe advice for another namespace's payment. | Code: the three messages name the namespace. Test: the table in `first_day.rs` |
 | 17 | A library found a payment of `global` by its UUID, but could not settle it. | Earlier: both need `ledger:UUID`. Credentials says that libraries cannot settle it. |
 | 18 | Python's `unknown` on a sealed ledger had no reason. | "No attempt was made" did not recur, but the message had only the status. It now has the reply, like Go's and TypeScript's. |

@@ -138,6 +138,8 @@ fn print_restore_points(options: &GlobalOptions, url: &ArchiveUrl) -> anyhow::Re
         if end.block > backup.newest_point.get_block() {
             backup.points.push(end.point.get_block_name(end.block));
         }
+        // After a restart, a block gets a second point, whose time includes the downtime.
+        backup.points.dedup_by_key(|point| point.block);
         let lineage = backup.newest_point.lineage;
         let shard_count = backup.newest_point.get_shard_count().0;
         let parent = backup.newest_point.origin.map(|origin| origin.lineage);

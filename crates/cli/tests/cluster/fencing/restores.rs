@@ -72,6 +72,23 @@ fn restore_of_a_sealed_ledger_needs_consent_to_end_another_one() {
 }
 
 #[test]
+fn block_with_two_restore_points_is_listed_with_the_earlier_time() {
+    let origin = start_origin(SMALL_CLUSTER);
+    create_backup(&origin);
+    let (archive, lineage) = (get_archive_path(&origin), get_lineage(&origin));
+    stop_nodes(&origin);
+    let command = format!("backup list --archive {archive}");
+    let list_points = || origin.run_json(&command)["restore_points"].as_array().unwrap().clone();
+    let points = list_points();
+    // Only the newest point is read, so this one needs no content.
+    let block = points[0]["block"].as_u64().unwrap();
+    std::fs::write(format!("{archive}/{lineage}/backup/points/{block:012}-1"), "").unwrap();
+    let new_points = list_points();
+    assert_eq!(new_points[0]["time"], "1970-01-01T00:00:01Z");
+    assert_eq!(new_points[1..], points[1..]);
+}
+
+#[test]
 fn messages_of_a_first_and_a_second_restore_name_only_real_losses() {
     let origin = start_origin(SMALL_CLUSTER);
     let (archive, lineage) = (get_archive_path(&origin), get_lineage(&origin));
