@@ -91,7 +91,8 @@ fn holds_through_all_nodes_reserve_exactly_the_balance() {
 
 #[test]
 fn captures_through_all_nodes_take_exactly_the_hold_within_three_blocks() {
-    // With long blocks, a delay between the clients' submissions adds none.
+    // With long blocks, a delay between the clients' submissions adds none. The simulator's
+    // `contention.rs` checks the bound at the default interval.
     let cluster = TestCluster::start(&format!("{CLUSTER_OPTIONS} --block-interval 1s"));
     cluster.import_accounts([(1, 1000), (2, 0)]);
     let hold = create_operations(create_hold(600), 1);
@@ -114,23 +115,36 @@ fn captures_through_all_nodes_take_exactly_the_hold_within_three_blocks() {
     assert_payer_has(&cluster, ["400", "0", "400"]);
 }
 
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap()
+}
+
+/// Returns a new cluster with `hold_count` open holds of 1 unit, those holds, and their expiry time.
+/// If the machine is too slow to decide all of them before that time, it retries with a later one.
+fn start_cluster_with_holds(hold_count: usize) -> (TestCluster, Vec<Operation>, Duration) {
+    for lifetime_seconds in [20, 60, 180] {
+        let cluster = TestCluster::start(CLUSTER_OPTIONS);
+        cluster.import_accounts([(1, hold_count as i64), (2, 0)]);
+        let expiry_time = get_unix_time() + Duration::from_secs(lifetime_seconds);
+        let hold = Hold::new(PAYER, 1, ASSET, Expiry::AtMillis(expiry_time.as_millis() as u64));
+        let holds = create_operations(Body::Hold(hold), hold_count);
+        let outcomes = submit_through_all_rows(&cluster, &holds);
+        if get_unix_time() + Duration::from_secs(2) < expiry_time {
+            assert_eq!(outcomes.iter().find_map(Outcome::get_refusal), None);
+            return (cluster, holds, expiry_time);
+        }
+    }
+    panic!("{hold_count} holds were not decided within 180 s")
+}
+
 /// The expiries exceed the work of one block, so some holds are due but not yet released.
 #[test]
 fn mass_expiry_releases_exactly_what_captures_leave() {
     const HOLD_COUNT: usize = 300_000;
-    let cluster = TestCluster::start(CLUSTER_OPTIONS);
-    cluster.import_accounts([(1, HOLD_COUNT as i64), (2, 0)]);
-    let get_unix_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
-    let expiry_time = get_unix_time() + Duration::from_secs(20);
-    let hold = Hold::new(PAYER, 1, ASSET, Expiry::AtMillis(expiry_time.as_millis() as u64));
-    let holds = create_operations(Body::Hold(hold), HOLD_COUNT);
-    let outcomes = submit_through_all_rows(&cluster, &holds);
-    // A slow machine decides the last ones after their expiry.
-    let open_holds = holds.into_iter().zip(outcomes).filter(|(_, it)| it.get_refusal().is_none());
-    let holds = Vec::from_iter(open_holds.map(|(hold, _)| hold));
+    let (cluster, holds, expiry_time) = start_cluster_with_holds(HOLD_COUNT);
 
     std::thread::sleep(expiry_time.saturating_sub(get_unix_time() + Duration::from_secs(2)));
-    let (mut outcomes, mut chunks) = (Vec::new(), holds.rchunks(100));
+    let (mut outcomes, mut chunks) = (Vec::new(), holds.rchunks(300));
     while outcomes.is_empty() || get_unix_time() < expiry_time + Duration::from_secs(2) {
         let capture_hold =
             |hold| create_settlement(hold, SettlementAction::create_capture(PAYEE, None));

@@ -177,5 +177,5 @@ fn settlements_and_expiries_keep_every_promise_through_kills_and_a_restore() {
     for field in ["violation_count", "unresolved_count", "unchecked_account_count"] {
         assert_eq!(report[field], 0, "{report}");
     }
-    assert!(report["committed_count"].as_u64().unwrap() > 1500, "{report}");
+    assert!(report["committed_count"].as_u64().unwrap() > 3000, "{report}");
 }

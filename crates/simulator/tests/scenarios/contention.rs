@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use mergeledger_simulator::{Call, ClusterParameters};
-use mergeledger_types::RefusalReason::{AccountFrozen, DebitCapExceeded, InsufficientFunds};
-use mergeledger_types::{Body, LimitsPatch};
+use mergeledger_types::RefusalReason::{
+    AccountFrozen, DebitCapExceeded, ExceedsPayment, InsufficientFunds,
+};
+use mergeledger_types::{Body, Expiry, Hold, LimitsPatch, PaymentId, Settlement, SettlementAction};
 
 use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
-use crate::ledger::{ACCOUNTS, OPENING_BALANCE, create_leg, get_reason};
+use crate::ledger::{ACCOUNTS, ASSET, Ledger, OPENING_BALANCE, create_leg, get_reason};
 
 #[test]
 fn five_hundred_debits_over_sixteen_machines_spend_exactly_the_balance() {
@@ -22,6 +24,37 @@ fn five_hundred_debits_over_sixteen_machines_spend_exactly_the_balance() {
             assert_eq!(ledger.read_balance(0), 0);
         },
     );
+}
+
+/// It omits `verify_run`, whose audit reads at most 511 settlements of one parent.
+#[test]
+fn captures_through_all_rows_take_exactly_the_hold_within_three_default_blocks() {
+    for seed in 0..4 {
+        let ledger = &mut Ledger::new(ClusterParameters::new(3, 3, 12, seed), seed);
+        let hold = Hold::new(ACCOUNTS[0], 600, ASSET, Expiry::AfterSeconds(3600));
+        let hold = ledger.create_operation(Body::Hold(hold));
+        ledger.commit_operation(&hold);
+        let action = SettlementAction::create_capture(ACCOUNTS[1], Some(1));
+        let create_capture =
+            |key| Settlement::new(hold.id, PaymentId(key), action.clone()).into_operation();
+        let captures = Vec::from_iter((1..=1000).map(create_capture));
+        let first_call = ledger.cluster.get_calls().len();
+        for (row, part) in (0..).zip(captures.chunks(334)) {
+            let client = ledger.add_client(row, Duration::from_secs(30));
+            ledger.cluster.start_call(client, Call::Submit(part.to_vec()));
+        }
+        ledger.cluster.wait_for_all_calls();
+        let calls = ledger.cluster.get_calls()[first_call..].iter();
+        let results = calls.flat_map(|call| call.results.values());
+        let outcomes = Vec::from_iter(results.map(|result| result.get_outcome().unwrap()));
+        let count_reason =
+            |expected| outcomes.iter().filter(|it| get_reason(it) == expected).count();
+        assert_eq!((count_reason(None), count_reason(Some(ExceedsPayment))), (600, 400));
+        let blocks = outcomes.iter().map(|outcome| outcome.get_block().0);
+        let (first_block, last_block) = (blocks.clone().min().unwrap(), blocks.max().unwrap());
+        assert!(last_block < first_block + 3, "seed {seed}: blocks {first_block} to {last_block}");
+        assert_eq!(ledger.read_balance(0), OPENING_BALANCE - 600);
+    }
 }
 
 #[test]
