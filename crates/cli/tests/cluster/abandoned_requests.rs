@@ -1,7 +1,7 @@
 //! HTTP requests whose caller leaves, or whose upload ends early.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 
 use serde_json::json;
 
@@ -21,20 +21,36 @@ fn send_batch(http: &HttpClient, payee: u64, payment_count: usize) -> TcpStream 
     stream
 }
 
-/// frames-1. The first batch has five slices, and each takes at least one block.
+/// Returns once the gateway has closed its side of the connection.
+fn abandon_request(mut stream: TcpStream) {
+    stream.shutdown(Shutdown::Write).unwrap();
+    stream.read_to_end(&mut Vec::new()).ok();
+}
+
+fn read_status_line(mut stream: TcpStream) -> [u8; 12] {
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    status_line
+}
+
+/// frames-1. The first batch has eight slices, and each takes at least one block. It is abandoned too,
+/// so the lock is free before the second batch would get 429.
 #[test]
 fn batch_that_waits_for_another_is_dropped_with_its_connection() {
     let cluster = TestCluster::start("--nodes 1 --shards 2 --workers 2 --block-interval 1s");
     cluster.import_accounts([1, 2, 3, 4].map(|id| (id, 1_000_000)));
     let http = HttpClient::new(&cluster, 0);
-    let mut stream = send_batch(&http, 2, 20_000);
+    let first_stream = send_batch(&http, 2, 32_000);
     wait_until("the first slice commits", || http.get_balance(2) > 1_000_000);
-    let abandoned_stream = send_batch(&http, 3, 2000);
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    drop(abandoned_stream);
-    stream.read_exact(&mut [0]).unwrap();
-    send_batch(&http, 4, 2000).read_exact(&mut [0]).unwrap();
-    assert_eq!([2, 3, 4].map(|id| http.get_balance(id) - 1_000_000), [320_000, 0, 32_000]);
+    let second_stream = send_batch(&http, 3, 2000);
+    std::thread::sleep(std::time::Duration::from_millis(400));
+    abandon_request(second_stream);
+    abandon_request(first_stream);
+    wait_until("a third batch gets the lock", || {
+        &read_status_line(send_batch(&http, 4, 2000)) == b"HTTP/1.1 200"
+    });
+    assert_eq!([3, 4].map(|id| http.get_balance(id) - 1_000_000), [0, 32_000]);
+    assert!(http.get_balance(2) < 1_512_000, "the abandoned batch has submitted all of its slices");
 }
 
 /// relays-4. The first batch has five slices, and so takes at least 8 s.
@@ -45,9 +61,7 @@ fn batch_that_waits_for_another_is_rejected_before_its_caller_leaves() {
     let http = HttpClient::new(&cluster, 0);
     let mut stream = send_batch(&http, 2, 20_000);
     wait_until("the first slice commits", || http.get_balance(2) > 1_000_000);
-    let mut status_line = [0; 12];
-    send_batch(&http, 3, 2000).read_exact(&mut status_line).unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 429");
+    assert_eq!(&read_status_line(send_batch(&http, 3, 2000)), b"HTTP/1.1 429");
     stream.read_exact(&mut [0]).unwrap();
     assert_eq!([2, 3].map(|id| http.get_balance(id) - 1_000_000), [320_000, 0]);
 }
