@@ -7,7 +7,9 @@ use mergeledger_node::planted_bugs::{PlantedBug, plant_bug};
 use mergeledger_protocol::client::{BlockSelector, Query, Request, Response};
 use mergeledger_protocol::digest::ShardDigest;
 use mergeledger_protocol::peer::{PeerFrame, PeerMessage, ReplicaMessage};
-use mergeledger_simulator::{Call, ClusterParameters, Miscomputation, NodeAction};
+use mergeledger_simulator::{
+    Action, Call, ClusterParameters, Miscomputation, NodeAction, list_partition_links,
+};
 use mergeledger_types::{BlockNumber, NodeId, Operation, ShardId};
 
 use crate::ledger::both_settings::{run_custom_scenario, run_scenario};
@@ -136,6 +138,52 @@ fn tie_survives_a_restart() {
         }
         replace_diverged_disk(ledger);
     });
+}
+
+/// The restarted node hears no digest of its sibling. Odd seeds restart the one that has miscomputed.
+fn check_restart_of_tied_node_in_partition(ledger: &mut Ledger, bug: Option<PlantedBug>) {
+    let node = NodeId(1 + ledger.seed as u32 % 2);
+    halt_ledger_by_tie(ledger);
+    let watermark = ledger.cluster.get_status(node).unwrap().watermark;
+    ledger.cluster.apply_to_node(node, NodeAction::CutPower);
+    bug.into_iter().for_each(plant_bug);
+    let links = list_partition_links(&[NodeId(1)], &[NodeId(2)]);
+    ledger.cluster.apply_action(Action::BlockLinks(links));
+    ledger.cluster.apply_to_node(node, NodeAction::Start);
+    let config = ledger.cluster.get_config();
+    let mut shards = Vec::from_iter(config.get_shard_count().iter_shards());
+    shards.retain(|&shard| config.get_placement(shard).replicas.contains(&node));
+    let create_request = |&shard: &ShardId| {
+        let block = BlockSelector::AtLeast(watermark + 2);
+        (node, Request::Query { shard, block, query: Query::ReadAccounts(Vec::new()) })
+    };
+    let end_time = ledger.cluster.get_time() + Duration::from_secs(5);
+    while ledger.cluster.get_time() < end_time {
+        for response in ledger.cluster.send_requests(shards.iter().map(create_request).collect()) {
+            let is_answer = matches!(response, Some(Response::Answer { .. }));
+            assert!(!is_answer, "the tied node has answered: {response:?}");
+        }
+        ledger.cluster.run_for(Duration::from_millis(50));
+    }
+    replace_diverged_disk(ledger);
+    ledger.cluster.heal_faults();
+}
+
+#[test]
+fn tied_node_answers_no_read_of_a_disputed_block_after_a_restart_in_a_partition() {
+    run_scenario(6, |ledger| check_restart_of_tied_node_in_partition(ledger, None));
+}
+
+#[test]
+fn tied_node_that_trusts_its_own_execution_answers_after_a_restart_in_a_partition() {
+    assert_scenario_fails(
+        "the tied node has answered",
+        |seed| ClusterParameters::new(6, 3, 6, seed),
+        |ledger| {
+            let bug = PlantedBug::OneExecutionIsVerified;
+            check_restart_of_tied_node_in_partition(ledger, Some(bug));
+        },
+    );
 }
 
 #[test]
