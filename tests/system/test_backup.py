@@ -67,7 +67,8 @@ def start_restored_cluster(archive, *options, name="restored"):
     return cluster
 
 
-def back_up_directories(cluster, archive, *nodes, accepts_loss=True):
+def back_up_directories(cluster, archive, *nodes, accepts_loss=False):
+    """`accepts_loss` is for the directories of a minority. Any other refusal is needless."""
     directories = map(cluster.get_data_directory, nodes)
     arguments = ["backup", "create", "--archive", archive, "--data-directory", *directories]
     create_backup = partial(run_command, *arguments, check=False)
@@ -85,7 +86,7 @@ def back_up_first_row_stopped_in_turn(cluster, archive):
     initial_count = get_checkpoint_count()
     wait_until(lambda: get_checkpoint_count() > initial_count, 90, "a checkpoint of node 4")
     cluster.stop_nodes()
-    return back_up_directories(cluster, archive, 1, 4)
+    return back_up_directories(cluster, archive, 1, 4, accepts_loss=True)
 
 
 def has_deleted_history(cluster):
@@ -268,7 +269,8 @@ def test_corrupt_backup_leaves_an_earlier_one_restorable():
     def back_up_stopped_node():
         time.sleep(1)
         cluster.stop_nodes()
-        return json.loads(back_up_directories(cluster, archive, 1).stdout)["block"]
+        backup = back_up_directories(cluster, archive, 1, accepts_loss=True)
+        return json.loads(backup.stdout)["block"]
 
     cluster.create_accounts(*range(50))
     first_block = back_up_stopped_node()
@@ -354,7 +356,7 @@ def test_row_gives_a_backup_if_its_voter_stopped_first():
         cluster.stop_nodes(node)
         time.sleep(1)
     cluster.kill_nodes(1, 2, 4, 5)
-    backup = back_up_directories(cluster, resolve_path("archive"), 3, 6)
+    backup = back_up_directories(cluster, resolve_path("archive"), 3, 6, accepts_loss=True)
     check_success(backup, "the sequencer's log ends at block")
 
 
@@ -456,7 +458,7 @@ def test_node_killed_during_a_local_deletion_gives_a_backup():
     cluster.signal_nodes(signal.SIGKILL, 3, 2, 1)
     tracer.kill()
     time.sleep(2)
-    check_success(back_up_directories(cluster, archive, 3), "the disk is full")
+    check_success(back_up_directories(cluster, archive, 3, accepts_loss=True), "the disk is full")
 
 
 @pytest.mark.resources(seconds=60)
@@ -522,7 +524,7 @@ def test_backup_after_a_clean_stop_has_every_confirmed_payment():
             thread.join()
         require_condition(not any(process.returncode for process in processes), "an unclean stop")
         archive = resolve_path(f"archive-{attempt}")
-        backup = back_up_directories(cluster, archive, *cluster.ports, accepts_loss=False)
+        backup = back_up_directories(cluster, archive, *cluster.ports)
         check_success(backup, "may be lost")
         block, confirmed_block = json.loads(backup.stdout)["block"], max(confirmed_blocks)
         message = f"the backup ends at block {block}, but block {confirmed_block} was confirmed"
@@ -588,5 +590,6 @@ def test_stopped_nodes_give_a_backup_without_an_index_file():
     cluster.stop_nodes(1, 2, 3)
     min(cluster.get_data_directory(3).glob("*.index")).unlink()
     for nodes in ([3], [1, 2, 3]):
-        backup = back_up_directories(cluster, resolve_path(f"archive-{len(nodes)}"), *nodes)
+        archive = resolve_path(f"archive-{len(nodes)}")
+        backup = back_up_directories(cluster, archive, *nodes, accepts_loss=nodes == [3])
         check_success(backup, "corrupt or incomplete")

@@ -157,7 +157,9 @@ fn check_body_round_trip(body: Body) -> Result<(), TestCaseError> {
     skip_body(&mut input)?;
     prop_assert_eq!(decode_body(&mut input)?, body);
     prop_assert!(input.is_empty());
-    for length in 0..body_bytes.min(1000) {
+    // The time is quadratic in `body_bytes`. Every generated body is below the first bound.
+    let is_tested = |&length: &usize| length < 2000 || length % 97 == 0 || body_bytes - length < 50;
+    for length in (0..body_bytes).filter(is_tested) {
         prop_assert!(decode_body(&mut &bytes[..length]).is_err());
         prop_assert!(skip_body(&mut &bytes[..length]).is_err());
     }

@@ -268,7 +268,7 @@ fn verification_ends_before_a_confirmed_checkpoint_that_is_corrupt() {
     let checkpoint_block: u64 = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
     flip_last_bit(&path);
     let report = cluster.run_json_lines("backup verify --archive archive", 1).remove(0);
-    assert!(parse_block(&report["block"]).0 < checkpoint_block, "{report}");
+    assert_eq!(report["block"], cluster.read_manifest()["restored_block"], "{report}");
     let expected_error = format!("checkpoints/00000/{checkpoint_block:012}");
     assert!(report["errors"].to_string().contains(&expected_error), "{report}");
 }

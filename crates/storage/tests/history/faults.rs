@@ -7,7 +7,7 @@ use mergeledger_storage::*;
 use mergeledger_types::*;
 
 use crate::chain::{Chain, ID_KINDS, IdKind, list_records};
-use crate::replica::{GROWING_OPTIONS, Replica, SHARD, TINY_OPTIONS};
+use crate::replica::{GROWING_OPTIONS, OWN_FILES_NAME, Replica, SHARD, TINY_OPTIONS};
 
 fn create_filled_replica(chain: &Chain) -> Replica {
     let mut replica = Replica::new(1, TINY_OPTIONS);
@@ -119,6 +119,21 @@ fn corrupt_byte_never_causes_a_missed_hit() {
             replica.verify_history(&chain).unwrap();
         }
         assert!(detected_count > 32, "only {detected_count} corruptions of {name} were detected");
+    }
+}
+
+#[test]
+fn corrupt_byte_in_the_list_of_own_files_loses_no_file() {
+    let chain = generate_chain(3, 140);
+    let original = create_filled_replica(&chain);
+    let length = original.read_file(OWN_FILES_NAME).len();
+    for offset in (0..length).step_by(11).chain(length - 32..length) {
+        let disk = original.disk.create_deep_copy();
+        disk.corrupt_byte(OWN_FILES_NAME, offset);
+        let replica = Replica::open(disk, TINY_OPTIONS).unwrap();
+        assert_eq!(replica.disk.list_files("quarantine-").unwrap(), [""; 0], "offset {offset}");
+        assert_eq!(replica.applied_block, chain.get_last_block(), "offset {offset}");
+        replica.verify_history(&chain).unwrap();
     }
 }
 
