@@ -373,3 +373,36 @@ impl Owner {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mergeledger_protocol::rules::RulesVersion;
+
+    use super::*;
+    use crate::HashSeed;
+
+    /// Only a miscomputing requester sends such a release.
+    #[test]
+    fn release_of_a_payment_cannot_take_the_reservation_of_a_refund() {
+        let options = ExecutionOptions {
+            rules_version: RulesVersion::LATEST,
+            shard_count: ShardCount(1),
+            max_pass_count: 1,
+            seed: HashSeed(0),
+        };
+        let mut owner = Owner::new(options, BlockNumber(1), 0);
+        let target = Target::new(0, ReceivedClass::default());
+        assert!(target.get_kind() == DemandKind::Payment);
+        owner.usages.push(Usage::default());
+        owner.targets.push(target);
+        owner.extensions.start_counting(1);
+        // Payments have reserved 40, and refunds 60.
+        owner.add_used_amount(0, target.get_side(), 100);
+        owner.extensions.get_or_insert_extension(0).exempt_amounts[target.get_side() as usize] = 60;
+        let mut release_amount =
+            |amount| owner.release_amounts(&[(0, Release { amount, count: 0 })], options);
+        assert_eq!(release_amount(40), Ok(()));
+        let expected_error = DecodeError::Malformed("a release exceeds its reservation");
+        assert_eq!(release_amount(1), Err(expected_error));
+    }
+}

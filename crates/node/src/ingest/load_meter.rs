@@ -77,3 +77,21 @@ impl LoadMeter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// sweep-6
+    #[test]
+    fn slow_current_block_raises_the_processing_time_before_it_ends() {
+        let (mut meter, normal_time) = (LoadMeter::default(), Duration::from_millis(2));
+        for block in 1..=PROCESSING_SAMPLE_COUNT as u64 {
+            meter.record_compute_time(normal_time);
+            meter.record_finished_block(BlockNumber(block));
+        }
+        assert_eq!(meter.find_processing_time(), Some(normal_time));
+        meter.record_compute_time(Duration::from_secs(1));
+        assert_eq!(meter.find_processing_time(), Some(Duration::from_secs(1)));
+    }
+}
