@@ -18,7 +18,6 @@ const FILE_NAME: &str = "actor-migration";
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ActorMigration {
     pub is_pending: bool,
-    has_file: bool,
     pub suspended_mark: Option<(ShardId, BlockNumber)>,
 }
 
@@ -36,7 +35,7 @@ impl ActorMigration {
             Err(StorageError::Corrupt { .. }) => true,
             result => result?.is_some(),
         };
-        Ok(Self { is_pending, has_file: is_pending, suspended_mark })
+        Ok(Self { is_pending, suspended_mark })
     }
 
     /// Returns whether the node may read, change or delete the files of `shard`.
@@ -52,27 +51,22 @@ impl ActorMigration {
     }
 
     /// The source of a snapshot may not have repaired its history yet, so the receiver repairs its copy.
-    pub fn handle_snapshot_progress(&mut self, config: &ClusterConfig) {
-        self.is_pending |= find_last_actorless_block(config).is_some();
-    }
-
-    /// Makes a migration that a snapshot has begun survive a restart. Retries while the disk is full.
-    pub fn write_missing_file(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
-        if self.is_pending && !self.has_file {
-            match Self::begin(disk) {
-                Ok(()) => self.has_file = true,
-                Err(StorageError::NoSpace) => {}
-                Err(error) => return Err(error),
-            }
+    /// Must precede the request for the first chunk, so that the migration survives any crash.
+    pub fn prepare_snapshot(
+        &mut self,
+        disk: &dyn Disk,
+        config: &ClusterConfig,
+    ) -> Result<(), StorageError> {
+        if !self.is_pending && find_last_actorless_block(config).is_some() {
+            Self::begin(disk)?;
+            self.is_pending = true;
         }
         Ok(())
     }
 
     pub fn finish_migration(&mut self, disk: &dyn Disk) -> Result<(), StorageError> {
-        if self.has_file {
-            disk.remove_file(FILE_NAME)?;
-        }
-        (self.is_pending, self.has_file) = (false, false);
+        disk.remove_file(FILE_NAME)?;
+        self.is_pending = false;
         Ok(())
     }
 }

@@ -12,7 +12,6 @@ pub(crate) fn advance_actor_migration(
     disk: &dyn Disk,
     context: &mut Context,
 ) -> Result<(), NodeError> {
-    context.actor_migration.write_missing_file(disk)?;
     let migration = context.actor_migration;
     if !migration.is_pending || !context.feed.is_registered() {
         return Ok(());

@@ -24,6 +24,8 @@ impl Identity {
     /// Checks that `disk` belongs to this identity, and claims it if it belongs to none.
     pub fn claim_disk(&self, disk: &dyn Disk) -> Result<ActorMigration, NodeError> {
         let (version, stored) = Self::read_file(disk)?;
+        let names = disk.list_files(FILE_NAME).map_err(StorageError::from)?;
+        let has_file = names.iter().any(|name| name == FILE_NAME);
         match stored {
             Some(Self { cluster_id, node, .. })
                 if (cluster_id, node) != (self.cluster_id, self.node) =>
@@ -41,6 +43,11 @@ impl Identity {
                 return Err(NodeError::Diverged { shard, block });
             }
             Some(_) if version == FORMAT_VERSION => {}
+            // A corrupt file may have been of `ACTORLESS_FORMAT_VERSION`.
+            None if has_file => {
+                ActorMigration::begin(disk)?;
+                self.write_file(disk)?;
+            }
             // An older release reads this file first, and so stops before it meets a newer one.
             Some(_) | None => self.write_file(disk)?,
         }
@@ -91,6 +98,20 @@ mod tests {
             assert_eq!(read_atomic_file(&disk, FILE_NAME).unwrap(), Some(bytes));
             let migration = identity.claim_disk(&disk).unwrap();
             assert_eq!((migration.is_pending, migration.suspended_mark), (true, divergence));
+        }
+    }
+
+    /// heads-2
+    #[test]
+    fn corrupt_file_begins_the_migration_and_a_new_directory_does_not() {
+        let identity = Identity { cluster_id: ClusterId(7), node: NodeId(1), divergence: None };
+        assert!(!identity.claim_disk(&MemoryDisk::new(0)).unwrap().is_pending);
+        let disk = MemoryDisk::new(0);
+        let bytes = encode(&(ACTORLESS_FORMAT_VERSION, identity));
+        write_atomic_file(&disk, FILE_NAME, &bytes).unwrap();
+        disk.corrupt_byte(FILE_NAME, 0);
+        for start_index in 0..2 {
+            assert!(identity.claim_disk(&disk).unwrap().is_pending, "start_index={start_index}");
         }
     }
 }

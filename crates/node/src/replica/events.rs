@@ -209,7 +209,8 @@ impl Replica {
             }
             (ReplicaEvent::SnapshotAdvanced(result), Phase::Receiving(transfer)) => {
                 let (receiver, progress) = result?;
-                context.actor_migration.handle_snapshot_progress(&context.feed.config);
+                let (disk, config) = (context.store.get_disk(), &context.feed.config);
+                context.actor_migration.prepare_snapshot(disk, config)?;
                 match progress {
                     // Only a replica that has matched a committed digest serves a snapshot.
                     SnapshotProgress::HistoryDiffers(block) => {

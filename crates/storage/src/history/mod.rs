@@ -244,6 +244,10 @@ impl Store {
         })
     }
 
+    pub fn get_disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
     /// Returns the shards that have any file, sorted.
     pub fn list_shards(&self) -> Result<Vec<ShardId>, StorageError> {
         Ok(files::list_shard_files(&*self.disk)?.into_keys().collect())
