@@ -68,6 +68,27 @@ entry exists. These runs started from the seeds, except those of the two new tar
 | `snapshot` | 60 | 627,465 | 5,291 |
 | `history_file` | 60 | 105,544 | 2,831 |
 
+For 0.6.0, each target ran twice for 300 s, with a timeout of 25 s per input. They had niceness 19 on a machine with load averages of 100 to 300,
+so they got a small part of a core: **the targets with a few thousand inputs or fewer ran little more than their seeds.** The first runs are of `069100bb`,
+or for the two new targets of the fixes of findings 10 and 11. The second are of `3e7daa97`, and started from the first ones' corpus. None failed.
+
+| Target | Inputs, first run | Inputs, second run | Covered edges |
+| --- | ---: | ---: | ---: |
+| `archive_object` | 25,903 | 17,512 | 6,483 |
+| `atomic_file` | 1,546,689 | 1,300,684 | 275 |
+| `backup_object` | 695 | 450 | 8,281 |
+| `batch` | 378,800 | 269,198 | 4,089 |
+| `executor` | 33,636 | 20,584 | 7,125 |
+| `history_file` | 22,676 | 12,025 | 5,740 |
+| `http2_connection` | 13,988 | 33,371 | 2,221 |
+| `json_batch` | 1,898,184 | 689,255 | 5,153 |
+| `log_segment` | 308,279 | 556,155 | 604 |
+| `peer_frame` | 155 | 3,163 | 28,363 |
+| `request_frame` | 496 | 575 | 26,579 |
+| `response_frame` | 9,111 | 296,509 | 11,113 |
+| `sequencer_message` | 127 | 15,752 | 29,908 |
+| `snapshot` | 105,161 | 5,806,295 | 6,939 |
+
 ## Limits
 
 - These runs are short, above all for the three targets that start a cluster. Those inject into a

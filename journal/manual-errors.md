@@ -69,6 +69,7 @@ These ran on the binary of `069100bb`, in a private network namespace. Hosts bec
 | The commands, CSV files and HTTP requests of the README, HTTP API, Command line, Concepts, Holds, Settlements, Limits, Credentials, Statements and Backup | All work, except item 4. |
 | Operations and Statements: a deployment, a gateway, five indexers, traces, two replacements of nodes, and a rotation of the authority | All work. |
 | The recipes, and the READMEs of Python, Go and TypeScript, with today's libraries | All work. |
+| The Rust example, and short runs of the simulator and of `simulate-load`, whose sources are nearly unchanged | All work. |
 | `bench`, `check`, `audit` and `scripts/benchmark-local.sh`, at up to 5,000 payments/s for a few seconds | No violation |
 | The options of every command, the metrics' names, the fields of `status --json`, and the OpenAPI document, compared with the binary of 0.5.0 | Nothing is removed. A refund's `legs` has another schema, which the changelog's step for Java covers. |
 
