@@ -57,9 +57,13 @@ impl Authorizer {
         Ok(scope)
     }
 
-    /// Returns [`ActorId::NONE`] for a certificate that the cluster has not recorded.
+    /// Returns [`ActorId::NONE`] for a certificate that the cluster has not recorded. A restore revokes
+    /// an actor without its name, and no block would execute that actor's operations.
     pub fn find_actor(&mut self, principal: &Principal, context: &Context) -> ActorId {
-        self.find_certificate(principal, context).map_or(ActorId::NONE, |(actor, _)| actor)
+        let actors = &context.feed.config.audit_log.actors;
+        let id = self.find_certificate(principal, context).map(|(id, _)| id);
+        id.filter(|&id| actors.find_actor(id).is_some_and(|actor| !actor.is_revoked))
+            .unwrap_or(ActorId::NONE)
     }
 
     /// Checks the token for which a gateway, with `gateway_scope`, submits a batch.

@@ -99,7 +99,8 @@ fn describe_scope(scope: &Scope) -> String {
 pub(crate) fn update_actors(state: &mut State) {
     // Voters replay the entries of an earlier release from different snapshots.
     let first_block = state.last_block + 1;
-    if state.config.get_rules_version(first_block) < RulesVersion::WALLET {
+    let rules_version = state.config.get_rules_version(first_block);
+    if rules_version < RulesVersion::WALLET {
         return;
     }
     let mut credentials = list_valid_credentials(&state.config);
@@ -107,8 +108,18 @@ pub(crate) fn update_actors(state: &mut State) {
     for actor in actors.iter_mut().filter(|actor| !actor.is_revoked) {
         actor.is_revoked = !credentials.remove(&(actor.credential.clone(), actor.scope.clone()));
     }
-    let create_actor =
-        |(credential, scope)| Actor { credential, scope, first_block, is_revoked: false };
+    if rules_version >= RulesVersion::PROTOCOL_6 {
+        for actor in actors.iter_mut().filter(|actor| actor.is_revoked) {
+            actor.end_block.get_or_insert(first_block);
+        }
+    }
+    let create_actor = |(credential, scope)| Actor {
+        credential,
+        scope,
+        first_block,
+        is_revoked: false,
+        end_block: None,
+    };
     actors.extend(credentials.into_iter().map(create_actor));
     if actors != *state.config.audit_log.actors.0 {
         Arc::make_mut(&mut state.config).audit_log.actors.0 = Arc::new(actors);

@@ -52,6 +52,7 @@ pub(crate) fn record_credentials(genesis: &mut ClusterConfig) {
             scope: record.get_scope(),
             first_block: Default::default(),
             is_revoked: false,
+            end_block: None,
         });
         genesis.audit_log.actors.0 = Arc::new(actors.collect());
     }

@@ -12,7 +12,8 @@ pub enum Credential {
     Token { name: String },
 }
 
-/// Only `is_revoked` ever changes, so any later configuration can replay a block.
+/// Only `is_revoked` and `end_block` ever change, and never for a block that is cut. So any later
+/// configuration can replay a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Actor {
     pub credential: Credential,
@@ -20,9 +21,18 @@ pub struct Actor {
     /// No earlier block has its operations.
     pub first_block: BlockNumber,
     pub is_revoked: bool,
+    /// The first block of rules version 6 or later that was cut after the revocation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end_block: Option<BlockNumber>,
 }
 
 impl Actor {
+    /// Returns whether the credential was revoked before the cut of `block`, or has expired at its time.
+    pub fn has_ended(&self, block: BlockNumber, timestamp_micros: u64) -> bool {
+        self.end_block.is_some_and(|end_block| end_block <= block)
+            || self.scope.is_expired(timestamp_micros)
+    }
+
     pub fn get_name(&self) -> String {
         match &self.credential {
             Credential::Certificate(principal) => principal.get_name(),

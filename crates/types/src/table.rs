@@ -194,6 +194,11 @@ impl OperationTable {
         self.actors.get(index).copied().unwrap_or(ActorId::NONE)
     }
 
+    /// Returns the actors by row. The rows after its end have [`ActorId::NONE`].
+    pub fn get_actors(&self) -> &[ActorId] {
+        &self.actors
+    }
+
     /// Sets the actors of the rows from `first_index` on, which must have none yet.
     #[inline]
     pub fn set_actors(&mut self, first_index: usize, actors: impl IntoIterator<Item = ActorId>) {

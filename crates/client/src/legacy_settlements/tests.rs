@@ -266,8 +266,13 @@ fn settlement_that_a_global_credential_imported_into_0_5_0_counts() {
     ] {
         let (mut history, id) = create_refunded_history((HOLDS, 1, 100));
         let credential = Credential::Token { name: "import".into() };
-        let actor =
-            Actor { credential, scope: scope.clone(), first_block: END_BLOCK, is_revoked: false };
+        let actor = Actor {
+            credential,
+            scope: scope.clone(),
+            first_block: END_BLOCK,
+            is_revoked: false,
+            end_block: None,
+        };
         history.2 = Actors(Arc::new(vec![actor]));
         let stored = history.0.get_mut(&id).unwrap();
         (stored.outcome, stored.actor) = (Outcome::new(BlockNumber(block), None), ActorId(1));

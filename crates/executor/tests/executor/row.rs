@@ -154,6 +154,7 @@ impl Row {
             scope: self.scopes.get(index).cloned().unwrap_or(Role::Admin.into()),
             first_block: BlockNumber(0),
             is_revoked: false,
+            end_block: None,
         };
         let actor_count = self.scopes.len().max(self.actor.0 as usize);
         let empty_input = BlockInput {

@@ -6,12 +6,12 @@ use mergeledger_protocol::batch::encode_batches;
 use mergeledger_protocol::client::{
     BlockSelector, Query, REVOCATION_LEASE, Rejection, Request, Response,
 };
-use mergeledger_protocol::config::{AdminCommand, TokenRecord};
-use mergeledger_simulator::{Cluster, ClusterParameters, NodeAction};
-use mergeledger_types::{BlockNumber, NodeId, Principal, Role};
+use mergeledger_protocol::config::{AdminCommand, CertificateRecord, TokenRecord};
+use mergeledger_simulator::{Call, Cluster, ClusterParameters, NodeAction};
+use mergeledger_types::{BlockNumber, NodeId, Operation, Principal, Role, Scope};
 
 use crate::ledger::both_settings::run_scenario;
-use crate::ledger::{ACCOUNTS, Ledger};
+use crate::ledger::{ACCOUNTS, Ledger, OPENING_BALANCE};
 
 const STALE_NODE: NodeId = NodeId(1);
 const OTHER_NODE: NodeId = NodeId(2);
@@ -183,25 +183,86 @@ fn known_bug_partitioned_node_gives_a_revoked_certificate_no_configuration() {
     assert!(!has_config, "a revoked certificate has got the configuration");
 }
 
-/// clients-12. The shard lacks a majority during the revocation, and the sequencer has one.
-#[test]
-#[should_panic(expected = "the payment has committed after its revocation")]
-fn known_bug_accepted_payment_does_not_commit_after_its_revocation() {
-    let ledger = &mut Ledger::new(ClusterParameters::new(6, 3, 6, 0), 0);
+/// Has a node accept a payment of `principal` while its shard lacks a majority, and the sequencer has one.
+fn submit_to_halted_shard(ledger: &mut Ledger, principal: &Principal) -> Operation {
     let (payment, config) = (ledger.create_payment(), ledger.cluster.get_config().clone());
     let shard = config.get_shard_count().get_payment_shard(payment.id);
     let [writer, siblings @ ..] = &config.shards[usize::from(shard.0)].replicas[..] else {
         panic!("shard {shard} has no replica");
     };
-    let (principal, balance) = (create_leaked_principal(), ledger.read_balance(1));
-    ledger.cluster.send_requests_as(&principal, vec![(*writer, Request::GetCurrentBlock)]);
+    ledger.cluster.send_requests_as(principal, vec![(*writer, Request::GetCurrentBlock)]);
     siblings.iter().for_each(|&node| ledger.cluster.apply_to_node(node, NodeAction::Pause));
-    let request = ledger.create_submit_request(payment);
-    let responses = ledger.cluster.send_requests_as(&principal, vec![(*writer, request)]);
-    assert!(!matches!(responses[0], Some(Response::Executed { .. })), "{responses:?}");
-    revoke_certificate(ledger);
+    let request = ledger.create_submit_request(payment.clone());
+    let responses = ledger.cluster.send_requests_as(principal, vec![(*writer, request)]);
+    assert_eq!(responses, [None]);
+    payment
+}
+
+fn record_leaked_certificate(ledger: &mut Ledger, scope: Option<Scope>) -> Principal {
+    let record = CertificateRecord { name: "leaked".into(), role: Role::Admin, scope };
+    ledger.cluster.run_command(ledger.client, AdminCommand::RecordCertificate(record.clone()));
+    ledger.cluster.run_for(Duration::from_secs(1));
+    record.get_principal()
+}
+
+/// Ends the halt, and requires that `payment` has left its ID to a valid credential.
+fn assert_payment_is_dropped(ledger: &mut Ledger, payment: &Operation) {
     heal_faults(ledger);
-    assert_eq!(ledger.read_balance(1), balance, "the payment has committed after its revocation");
+    ledger.cluster.run_for(Duration::from_secs(10));
+    let balance = ledger.read_balance(1);
+    assert_eq!(balance, OPENING_BALANCE, "the payment has committed after its credential's end");
+    ledger.commit_operation(payment);
+    assert_eq!(ledger.read_balance(1), OPENING_BALANCE + 1);
+}
+
+/// clients-12
+#[test]
+fn accepted_payment_does_not_commit_after_its_revocation() {
+    run_scenario(6, |ledger| {
+        let principal = record_leaked_certificate(ledger, None);
+        let payment = submit_to_halted_shard(ledger, &principal);
+        revoke_certificate(ledger);
+        assert_payment_is_dropped(ledger, &payment);
+    });
+}
+
+/// The history's check requires the actor of the valid client. A restarted sibling executes or copies the blocks.
+#[test]
+fn copy_of_a_revoked_certificates_payment_commits_once_for_a_valid_client() {
+    run_scenario(6, |ledger| {
+        let principal = record_leaked_certificate(ledger, None);
+        let payment = submit_to_halted_shard(ledger, &principal);
+        revoke_certificate(ledger);
+        ledger.cluster.start_call(ledger.client, Call::Submit(vec![payment.clone()]));
+        ledger.cluster.heal_faults();
+        ledger.run_load(Duration::from_millis(250 * (ledger.seed + 1)));
+        ledger.cluster.apply_to_node(NodeId(1 + ledger.seed as u32 % 6), NodeAction::Kill);
+        heal_faults(ledger);
+        ledger.commit_operation(&payment);
+        assert_eq!(ledger.read_balance(1), OPENING_BALANCE + 1);
+    });
+}
+
+#[test]
+fn accepted_payment_does_not_commit_after_its_certificate_has_expired() {
+    run_scenario(6, |ledger| {
+        let expires_at_micros = Some(ledger.cluster.get_unix_micros() + 30_000_000);
+        let scope = Scope { expires_at_micros, ..Role::Admin.into() };
+        let principal = record_leaked_certificate(ledger, Some(scope));
+        let payment = submit_to_halted_shard(ledger, &principal);
+        ledger.cluster.run_for(Duration::from_secs(30));
+        assert_payment_is_dropped(ledger, &payment);
+    });
+}
+
+/// clients-12. Release 0.1.0 recorded no certificate, so its operations have no actor.
+#[test]
+#[should_panic(expected = "the payment has committed after its credential's end")]
+fn known_bug_accepted_payment_of_an_unrecorded_certificate_does_not_commit_after_its_revocation() {
+    let ledger = &mut Ledger::new(ClusterParameters::new(6, 3, 6, 0), 0);
+    let payment = submit_to_halted_shard(ledger, &create_leaked_principal());
+    revoke_certificate(ledger);
+    assert_payment_is_dropped(ledger, &payment);
 }
 
 /// A gateway's token lease covers only the second after a barrier, which may be long after a cut.

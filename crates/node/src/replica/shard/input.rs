@@ -75,7 +75,7 @@ impl CutSource {
         let (block, timestamp_micros) = (cut.block, cut.timestamp_micros);
         let decoded = decode_entries(log_reader, cut.get_shard_ranges(shard).to_vec(), entries)?;
         let oldest_block = block.saturating_sub(id_window);
-        let (unchecked, skipped_indices) =
+        let (unchecked, mut skipped_indices) =
             decoded.classify_indices(oldest_block, last_stored_block);
         let checked_blocks = decoded.checked_blocks.iter().flatten().copied();
         let checked_block = checked_blocks.filter(|&it| it >= oldest_block).min().unwrap_or(block);
@@ -87,8 +87,15 @@ impl CutSource {
             true => LookupTarget::ReleasedRecord,
             false => LookupTarget::Record,
         };
-        let stored =
+        let mut stored =
             find_stored_operations(store, &operations, unchecked, target, last_stored_block)?;
+        if rules_version >= RulesVersion::PROTOCOL_6 {
+            skipped_indices.extend(list_ended_actor_indices(&operations, &actors, &cut));
+            skipped_indices.sort();
+            skipped_indices.dedup();
+            // A repeat is skipped too, because `last_stored_block` differs among replicas.
+            stored.retain(|(index, _)| skipped_indices.binary_search(index).is_err());
+        }
         let input = BlockInput {
             actors,
             block,
@@ -133,6 +140,23 @@ impl DecodedEntries {
         }
         (unchecked, skipped_indices)
     }
+}
+
+/// Returns the ascending indices of the operations whose credential has ended at `cut`. Their writer
+/// has checked it at their arrival, which a halt can put long before the cut.
+fn list_ended_actor_indices(operations: &OperationTable, actors: &Actors, cut: &Cut) -> Vec<u32> {
+    let has_ended =
+        |id| actors.find_actor(id).is_some_and(|it| it.has_ended(cut.block, cut.timestamp_micros));
+    let (mut indices, mut start) = (Vec::new(), 0);
+    // A batch has one actor.
+    for run in operations.get_actors().chunk_by(|left, right| left == right) {
+        let end = start + run.len() as u32;
+        if has_ended(run[0]) {
+            indices.extend(start..end);
+        }
+        start = end;
+    }
+    indices
 }
 
 fn find_stored_operations(
