@@ -67,7 +67,6 @@ def test_admin_certificate_with_an_expiry_declares_the_archive_gone():
     check_promise(cluster.poll_for_commit([1, 2, 3], 60), "no commit 60 s after the declaration")
 
 
-@pytest.mark.known_bug("leases-4")
 def test_expired_admin_certificate_declares_no_loss_beside_a_slow_clock():
     """Only the clock of node 2 is before the certificate's expiry."""
     clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
@@ -84,6 +83,29 @@ def test_expired_admin_certificate_declares_no_loss_beside_a_slow_clock():
     arguments = ["--timeout", "60s", "node", "declare-lost", 3]
     result = cluster.run_command(*arguments, profile="expired", check=False)
     check_promise(result.returncode != 0, "the expired certificate has declared a loss")
+
+
+def test_valid_admin_certificate_declares_a_loss_once_the_named_clock_is_corrected():
+    """leases-4. The clock of node 2 is beyond the certificate's expiry."""
+    clocks = [WallClock(f"node-{node}") for node in (1, 2, 3)]
+    cluster = start_small_ledger({1: 0}, node_count=3, clocks=clocks)
+    options = ["--name", "operator", "--role", "admin", "--expires-in", "1d"]
+    cluster.run_command("certificate", "issue", *options)
+    require_condition(cluster.poll_for_commit([1], 60), "no commit after the certificate's issue")
+    cluster.kill_nodes(1, 2, 3)
+    clocks[1].set_offset(2 * DAY_SECONDS)
+    cluster.start_nodes(1, 2)
+    is_waiting = poll_until(lambda: "node 3" in str(cluster.get_status()["waiting_for"]), 60)
+    require_condition(is_waiting, f"the cluster does not wait for node 3: {cluster.get_status()}")
+    arguments = ["--timeout", "60s", "node", "declare-lost", 3]
+    result = cluster.run_command(*arguments, profile="operator", check=False)
+    check_promise("by the clock of node 2;" in result.stderr, format_result(result))
+    clocks[1].set_offset(0)
+    is_declared = poll_until(
+        lambda: cluster.run_command(*arguments, profile="operator", check=False).returncode == 0, 60
+    )
+    check_promise(is_declared, "the certificate declares no loss after the clock's correction")
+    check_promise(cluster.poll_for_commit([1, 2], 60), "no commit 60 s after the declaration")
 
 
 def test_voter_that_is_declared_lost_does_not_halt_a_later_recovery():

@@ -114,6 +114,7 @@ pub(crate) fn create_recovery_status() -> RecoveryStatus {
         permitted_plan_hash: Some(0),
         lost_nodes: vec![NodeId(3)],
         declaration_position: None,
+        unix_micros: 8,
         blocker: Some(RecoveryBlocker::ActiveLeader { node: NODE }),
     }
 }

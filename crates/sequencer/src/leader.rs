@@ -234,13 +234,10 @@ impl Leader {
             return;
         }
         let timestamp_micros = self.estimated_unix_micros.max(self.state.last_timestamp_micros);
-        // Without cuts, `node` has checked the expiry only against its own clock.
-        if command == AdminCommand::DeclareArchiveGone
-            && self.state.config.certificates.iter().any(|record| {
-                record.get_principal() == principal
-                    && record.get_scope().is_expired(timestamp_micros)
-            })
-        {
+        // Without a cut since its start, `node` has checked the expiry only against its own clock.
+        if self.state.config.certificates.iter().any(|record| {
+            record.get_principal() == principal && record.get_scope().is_expired(timestamp_micros)
+        }) {
             return;
         }
         if base_version.is_some_and(|version| self.command_fence.is_outdated(&command, version)) {

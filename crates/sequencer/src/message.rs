@@ -258,6 +258,8 @@ pub(crate) struct RecoveryStatus {
     pub lost_nodes: Vec<NodeId>,
     /// The end of the newest log when the first of `lost_nodes` was declared.
     pub declaration_position: Option<LogPosition>,
+    /// The sender's wall clock.
+    pub unix_micros: u64,
     /// A variant of a later release decodes as `None`.
     #[serde(serialize_with = "extensible::serialize")]
     #[serde(deserialize_with = "extensible::deserialize_or_default")]

@@ -169,10 +169,13 @@ impl CommandQueue {
     pub fn take_loss_declarations(
         &mut self,
         has_probed_all_revocations: bool,
+        is_unexpired: impl Fn(&Principal) -> bool,
     ) -> Vec<(u64, NodeId, Principal)> {
         let take_declaration = |queued: &mut QueuedCommand| {
             let AdminCommand::DeclareNodeLost(node) = queued.content.command else { return None };
-            if queued.was_checked_by_feed && !has_probed_all_revocations {
+            if (queued.was_checked_by_feed && !has_probed_all_revocations)
+                || !is_unexpired(&queued.content.principal)
+            {
                 return None;
             }
             // The client may know only a node file, and will not renew the version.

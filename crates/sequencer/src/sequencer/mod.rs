@@ -158,7 +158,8 @@ impl Sequencer {
     /// Ends in one of the `Command` outputs, or without an answer after `request_timeout`, in which
     /// case the command may still take effect.
     pub fn submit_command(&mut self, request: u64, content: CommandRequest) {
-        match validate_command(&content.command) {
+        let validation = validate_command(&content.command);
+        match validation.and_then(|()| self.check_probed_clocks(&content.principal)) {
             Ok(()) => self.commands.push_command(request, content, self.has_feed()),
             result => self.context.outputs.push(SequencerOutput::CommandResult { request, result }),
         }

@@ -6,6 +6,7 @@ use mergeledger_types::{BlockNumber, NodeId, Principal};
 use super::Sequencer;
 use crate::commands::describe_unknown_node;
 use crate::consensus::RaftMember;
+use crate::membership::is_majority;
 use crate::message::{LogOrigin, Message, ProbeId, Promise, RecoveryStatus};
 use crate::ownership::require_head_check;
 use crate::recovery::{RecoveredState, has_all_revocations};
@@ -33,6 +34,26 @@ impl Sequencer {
         let logs = statuses.filter_map(|status| status.log.as_ref());
         let records = &logs.max_by_key(|log| log.get_recency())?.scoped_admins;
         records.iter().find(is_match)
+    }
+
+    /// Fails if the admin certificate of `principal` has expired by at least half of the probed voters'
+    /// clocks. A tie fails, because a slow clock and a fast one look alike, and the error names the clock.
+    pub(super) fn check_probed_clocks(&self, principal: &Principal) -> Result<(), String> {
+        let Some(record) = self.find_scoped_admin(principal) else { return Ok(()) };
+        let (scope, mut statuses) = (record.get_scope(), self.recovery.collect_statuses());
+        statuses.retain(|_, status| status.log.is_some());
+        let voter_count = statuses.len();
+        statuses.retain(|_, status| scope.is_expired(status.unix_micros));
+        if statuses.is_empty() || is_majority(voter_count - statuses.len(), voter_count) {
+            return Ok(());
+        }
+        let nodes = Vec::from_iter(statuses.keys().map(|node| format!("node {node}")));
+        Err(format!(
+            "the certificate {:?} has expired by the clock of {}; use another admin certificate, \
+             or correct a clock that is ahead",
+            record.name,
+            nodes.join(" and ")
+        ))
     }
 
     /// Returns whether the last update and the probed logs together have every committed revocation.
@@ -70,6 +91,7 @@ impl Sequencer {
             permitted_plan_hash: self.founding_permit.as_ref().map(FoundingPermit::get_plan_hash),
             lost_nodes: self.list_current_lost_nodes(),
             declaration_position: self.recovery.find_declaration_position(),
+            unix_micros: self.context.unix_micros,
             blocker: self.recovery.get_blocker().cloned(),
         }
     }
@@ -121,11 +143,16 @@ impl Sequencer {
         }
     }
 
-    /// No leader checks these, so the voters' logs must supply the revocations.
+    /// No leader checks these, so the voters' logs must supply the revocations, and their clocks the time.
     fn accept_loss_declarations(&mut self) {
-        for (request, node, principal) in
-            self.commands.take_loss_declarations(self.has_probed_all_revocations())
-        {
+        let (mut commands, has_probed_all_revocations) =
+            (std::mem::take(&mut self.commands), self.has_probed_all_revocations());
+        let declarations = commands
+            .take_loss_declarations(has_probed_all_revocations, |principal| {
+                self.check_probed_clocks(principal).is_ok()
+            });
+        self.commands = commands;
+        for (request, node, principal) in declarations {
             if self.is_revoked(&principal) {
                 self.context.outputs.push(SequencerOutput::CommandRevoked { request });
                 continue;
