@@ -13,6 +13,7 @@ An upgrade starts a new generation from one state, so nodes cannot differ by hav
 
 **Cost.** None: no message or format changes.
 
-**What remains** (from reading, not run). A declaration of a running voter whose seat is never vacated lasts until the first vacancy has ended: the node is the leader, or the leader changes at once.
+**A seat that was never vacated.** A leader vacated a running voter's seat only if it had accepted the declaration itself, and never its own. Such a declaration lasted until the node's next pause, with the same halt.
+Every leader now vacates the seat of every declared voter, which deletes that bookkeeping. So a declaration of the leader costs one transfer of the leadership.
 
-**Test.** `loss_declaration_ends_when_the_same_process_votes_again`, which fails without the fix.
+**Tests.** `loss_declaration_ends_when_the_same_process_votes_again` and `loss_declaration_of_the_leader_ends`. Each fails without its fix.

@@ -5,7 +5,7 @@
 //! It then applies each proposal at once to a private copy of the state. Raft commits a prefix of
 //! one term's proposals, so every decision holds at its index without waiting for earlier ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mergeledger_protocol::archive::{ArchiveVote, CheckpointVote};
@@ -62,8 +62,6 @@ pub(crate) struct Leader {
     /// The removed nodes that have not been told yet.
     dropped_nodes: Vec<NodeId>,
     keepalive_time: MonotonicTime,
-    /// The voters that were declared lost in this term, and still have their member.
-    newly_lost_voters: BTreeSet<NodeId>,
     /// Checked only during other work, so that it causes no wake-up.
     maintenance_time: MonotonicTime,
     /// The voters' time at the last poll, which dates commands.
@@ -102,7 +100,6 @@ impl Leader {
             start_index: state.position.index,
             dropped_nodes: Vec::new(),
             keepalive_time: context.now,
-            newly_lost_voters: BTreeSet::new(),
             maintenance_time: context.now,
             estimated_unix_micros: 0,
             placement: Placement::default(),
@@ -246,11 +243,7 @@ impl Leader {
         if matches!(command, AdminCommand::AddNode(_) | AdminCommand::RemoveNode(_)) {
             self.placement.delay_moves(context);
         }
-        if let AdminCommand::DeclareNodeLost(lost_node) = command
-            && lost_node != context.node
-            && !self.state.lost_nodes.contains(&lost_node)
-        {
-            self.newly_lost_voters.insert(lost_node);
+        if matches!(command, AdminCommand::DeclareNodeLost(_)) {
             self.maintenance_time = MonotonicTime::default();
         }
         let author = Some(CommandAuthor { name: principal.get_name(), timestamp_micros });
@@ -381,16 +374,7 @@ impl Leader {
             }
         }
         let is_caught_up = |id| member.is_caught_up(context, id);
-        let (state, reports) = (&self.state, &self.reports);
-        self.newly_lost_voters.retain(|&node| {
-            state.membership.voters.iter().any(|it| it.node == node && it.boot_nonce.is_some())
-        });
-        // A declared node that runs regains its vote, which ends the declaration.
-        let is_lost = |node| {
-            state.lost_nodes.contains(&node)
-                && (self.newly_lost_voters.contains(&node) || reports.is_overdue(context, node))
-        };
-        match plan_membership_step(context, state, reports, is_caught_up, is_lost) {
+        match plan_membership_step(context, &self.state, &self.reports, is_caught_up) {
             Some(MembershipStep::Change(membership)) => {
                 tracing::debug!(?membership, "changing the sequencer's membership");
                 self.propose_entry(Entry::ChangeMembership(membership));

@@ -3,6 +3,8 @@
 //! Voters change only through joint consensus, so their number is always odd and the limit per row
 //! holds at every step.
 
+use std::collections::BTreeSet;
+
 use mergeledger_protocol::config::NodeRecord;
 use mergeledger_types::NodeId;
 
@@ -50,14 +52,12 @@ fn select_desired_voters(context: &Context, state: &State, reports: &ReportTable
 }
 
 /// Returns the next step towards the desired voters, each in its node's current process.
-/// `is_caught_up` tells whether a member responds and has persisted nearly the whole log, and
-/// `is_lost` whether a voter's seat should be vacant.
+/// `is_caught_up` tells whether a member responds and has persisted nearly the whole log.
 pub(crate) fn plan_membership_step(
     context: &Context,
     state: &State,
     reports: &ReportTable,
     is_caught_up: impl Fn(MemberId) -> bool,
-    is_lost: impl Fn(NodeId) -> bool,
 ) -> Option<MembershipStep> {
     let mut next = state.membership.clone();
     if !next.outgoing_voters.is_empty() {
@@ -90,18 +90,20 @@ pub(crate) fn plan_membership_step(
     }
 
     promote_learners(next.clone(), &desired_nodes, &is_caught_up)
-        .or_else(|| vacate_seat(next, is_lost, &is_caught_up))
+        .or_else(|| vacate_seat(next, &state.lost_nodes, &is_caught_up))
         .map(|joint| create_voter_change(context, joint))
 }
 
-/// Returns the joint membership in which a lost voter's seat is [vacant](crate::vacancies).
+/// Returns the joint membership in which a lost voter's seat is [vacant](crate::vacancies). A declared
+/// node that runs, also the leader, then regains its vote, which ends the declaration.
 fn vacate_seat(
     mut membership: Membership,
-    is_lost: impl Fn(NodeId) -> bool,
+    lost_nodes: &BTreeSet<NodeId>,
     is_caught_up: impl Fn(MemberId) -> bool,
 ) -> Option<Membership> {
     let mut voters = membership.voters.clone();
-    let voter = voters.iter_mut().find(|it| it.boot_nonce.is_some() && is_lost(it.node))?;
+    let voter =
+        voters.iter_mut().find(|it| it.boot_nonce.is_some() && lost_nodes.contains(&it.node))?;
     membership.last_member_id.0 += 1;
     (voter.id, voter.boot_nonce) = (membership.last_member_id, None);
     let caught_up_count =

@@ -181,6 +181,22 @@ fn loss_declaration_ends_when_the_same_process_votes_again() {
     cluster.wait_for_progress(from_secs(10));
 }
 
+/// leases-3
+#[test]
+fn loss_declaration_of_the_leader_ends() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    cluster.execute_command(leader, AdminCommand::DeclareNodeLost(leader)).unwrap();
+    cluster.run_for(from_secs(5));
+
+    cluster.isolate_node(leader);
+    cluster.run_for(from_secs(5));
+    cluster.crash_machine(NodeId((leader.0 + 1) % 3));
+    cluster.conditions.blocked_links.clear();
+    cluster.run_for(from_secs(1));
+    cluster.wait_for_progress(from_secs(10));
+}
+
 /// Node 2 promises, but cannot store the new generation, and later supplies the newest log.
 #[test]
 fn recovery_gives_no_vote_to_a_lost_voter_that_has_returned() {
