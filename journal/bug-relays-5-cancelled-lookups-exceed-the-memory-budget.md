@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** One pass over the pending calls and queries per 65,536 keys. It was not measured.
 
-**Not changed.** By the tester's reading, an abandoned request without keys, such as a barrier or a page of settlements, stays in the client until its answer or timeout. Nobody has reproduced a growth of memory from that.
+**Requests without keys.** An abandoned barrier, page or status stayed in the client until its answer or timeout. The same search now ends it. Nobody had reproduced a growth of memory from that.
 
-**Test.** `new_lookups_free_the_capacity_of_abandoned_ones`.
+**Tests.** `new_lookups_free_the_capacity_of_abandoned_ones` and `abandoned_read_without_keys_ends_before_its_timeout`.

@@ -7,7 +7,7 @@
 
 mod stalls;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ use super::task::{
     Attempt, AttemptHistory, Owner, Target, Task, TaskId, TaskKind, TaskState, TrackedTask,
     join_request_id,
 };
-use super::{CallerId, ClientOutput, ClientStatistics};
+use super::{CallId, CallerId, ClientOutput, ClientStatistics};
 use crate::ClientError;
 
 const MAX_DEFERRAL_BLOCK_COUNT: u64 = 4;
@@ -228,6 +228,24 @@ impl Dispatcher {
                 && matches!(&tracked.task.owner, Owner::Read(_, origins) if !is_needed(origins))
         }) {
             self.remove_task(id);
+        }
+    }
+
+    /// Fails those of `calls` that read with one request. Such a request occupies no window.
+    pub fn cancel_read_requests(&mut self, calls: &BTreeSet<CallId>) {
+        use Request::{GetAuditLog, GetCurrentBlock, GetStatus, Query, ReadLegacySettlements};
+        for id in self.list_tasks(|TrackedTask { task, .. }| {
+            matches!(task.owner, Owner::Call(call, _) if calls.contains(&call))
+                && matches!(
+                    task.request,
+                    Query { .. }
+                        | GetCurrentBlock
+                        | GetStatus
+                        | GetAuditLog { .. }
+                        | ReadLegacySettlements { .. }
+                )
+        }) {
+            self.fail_task(id, ClientError::Closed);
         }
     }
 

@@ -240,11 +240,12 @@ impl ClientCore {
         self.request_poll(now);
     }
 
-    /// Ends the reads of keys among `calls` with `Closed`, and drops the queries that no call needs.
+    /// Ends the reads among `calls` with `Closed`, and drops the queries that no call needs.
     pub fn cancel_reads(&mut self, now: MonotonicTime, calls: &BTreeSet<CallId>) {
         let reads = &mut self.session.reads;
         reads.cancel_calls(calls);
         self.dispatcher.retain_reads(|origins| reads.has_unfinished_call(origins));
+        self.dispatcher.cancel_read_requests(calls);
         self.request_poll(now);
     }
 

@@ -7,11 +7,11 @@ use mergeledger_client::core::Reply;
 use mergeledger_client::{
     Client, ClientError, ClientOptions, Consistency, FeedPosition, Rejection,
 };
-use mergeledger_protocol::client::{ArchiveReadState, MAX_READ_KEY_COUNT, Response};
+use mergeledger_protocol::client::{ArchiveReadState, MAX_READ_KEY_COUNT, Request, Response};
 use mergeledger_types::{AccountId, BlockNumber, NodeId, PaymentId, Role};
 use tokio::time::timeout;
 
-use crate::fake_cluster::{ARCHIVED_ID, LAST_ARCHIVED_BLOCK};
+use crate::fake_cluster::{ARCHIVED_ID, Fault, LAST_ARCHIVED_BLOCK};
 use crate::fake_ledger::{SHARD_COUNT, create_transfer, create_transfers};
 use crate::fake_server::FakeServer;
 use crate::harness::{Harness, LinkFault, TIMEOUT_MILLIS};
@@ -103,6 +103,20 @@ async fn new_lookups_free_the_capacity_of_abandoned_ones() {
     // This ends only the reads that wait for capacity.
     client.close_caller();
     assert_eq!(lookup.now_or_never(), None);
+}
+
+/// relays-5
+#[test]
+fn abandoned_read_without_keys_ends_before_its_timeout() {
+    let mut harness = Harness::new(3);
+    harness.cluster.faults.extend((1..=3).map(|id| (NodeId(id), Fault::LeaderUnreachable)));
+    let [abandoned, awaited] =
+        [(); 2].map(|()| harness.core.send_request(harness.get_time(), Request::GetCurrentBlock));
+    harness.run_for(100);
+    harness.core.cancel_reads(harness.get_time(), &[abandoned].into());
+    harness.run_for(10);
+    assert_eq!(harness.replies.get(&abandoned), Some(&Err(ClientError::Closed)));
+    assert_eq!(harness.replies.get(&awaited), None);
 }
 
 #[test]
