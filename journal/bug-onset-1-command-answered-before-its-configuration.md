@@ -13,6 +13,7 @@ By reading, `token revoke` waited for the voters to have the version before the 
 
 **Cost.** The answer waits for the head, or the command times out although it has taken effect.
 
-**Not changed.** `node add`, `cluster set` and `row set-regions` read the configuration after their change, and exit with 1 if that read times out. Each can be repeated.
+**The read after a change.** `node add`, `cluster set` and `row set-regions` read the configuration after their change, and exited with 1 if that read timed out.
+They now exit with 4, and say that the change has taken effect. A repeat completes each.
 
-**Test.** `command_is_answered_only_by_a_node_whose_configuration_has_it`.
+**Tests.** `command_is_answered_only_by_a_node_whose_configuration_has_it`, and `applied_change_whose_result_is_not_read_exits_with_4`, whose proxy drops every response after the confirmation.

@@ -1,9 +1,10 @@
 //! Exit codes, which scripts rely on.
 
-use std::{fmt, io, process::ExitCode};
+use std::{fmt, io, process::ExitCode, sync::Arc};
 
+use anyhow::Context;
 use mergeledger_backup::UnacceptedLoss;
-use mergeledger_client::{AdminCommand, Client, ClientError};
+use mergeledger_client::{AdminCommand, Client, ClientError, ClusterConfig};
 use serde_json::json;
 
 use crate::options::GlobalOptions;
@@ -32,21 +33,40 @@ pub type CommandResult = anyhow::Result<ExitStatus>;
 
 /// As the context of an error, it selects [`ExitStatus::Unknown`].
 #[derive(Debug)]
-struct UnknownOutcome;
+enum UnknownOutcome {
+    Unanswered,
+    UnreadResult,
+}
 
 impl fmt::Display for UnknownOutcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .write_str("the command may still take effect; list the result before you repeat it")
+        formatter.write_str(match self {
+            Self::Unanswered => {
+                "the command may still take effect; list the result before you repeat it"
+            }
+            Self::UnreadResult => {
+                "the change has taken effect, but its result could not be read; repeat the command"
+            }
+        })
     }
 }
 
 /// A timeout gives [`ExitStatus::Unknown`], because a node may still hold the command.
 pub async fn run_admin_command(client: &Client, command: AdminCommand) -> anyhow::Result<()> {
     client.administer(command).await.map_err(|error| match error {
-        ClientError::Timeout => anyhow::Error::new(error).context(UnknownOutcome),
+        ClientError::Timeout => anyhow::Error::new(error).context(UnknownOutcome::Unanswered),
         _ => error.into(),
     })
+}
+
+/// Runs `command`, and returns a configuration with its change. If only that read fails, the error gives
+/// [`ExitStatus::Unknown`], because [`ExitStatus::Error`] would state that nothing has changed.
+pub async fn change_config(
+    client: &Client,
+    command: AdminCommand,
+) -> anyhow::Result<Arc<ClusterConfig>> {
+    run_admin_command(client, command).await?;
+    client.get_current_config().await.context(UnknownOutcome::UnreadResult)
 }
 
 /// Prints an error with its causes to stderr, and returns the process's exit code.

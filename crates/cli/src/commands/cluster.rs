@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergeledger_client::AdminCommand;
 use serde_json::json;
 
-use crate::exit::{CommandResult, ExitStatus, run_admin_command};
+use crate::exit::{CommandResult, ExitStatus, change_config};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
@@ -24,10 +24,12 @@ pub enum Arguments {
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
-    if let Arguments::Set { min_block_interval } = arguments {
-        run_admin_command(&client, AdminCommand::SetMinBlockInterval(min_block_interval)).await?;
-    }
-    let config = client.get_current_config().await?;
+    let config = match arguments {
+        Arguments::Show => client.get_current_config().await?,
+        Arguments::Set { min_block_interval } => {
+            change_config(&client, AdminCommand::SetMinBlockInterval(min_block_interval)).await?
+        }
+    };
     let [block_interval, min_block_interval] =
         [config.block_interval, config.get_min_block_interval()].map(humantime::format_duration);
     let first_block = config.min_block_intervals.last().map_or(0, |it| it.first_block.0);

@@ -4,7 +4,7 @@ use mergeledger_client::AdminCommand;
 use mergeledger_protocol::regions::RowRegions;
 use serde_json::json;
 
-use crate::exit::{CommandResult, ExitStatus, run_admin_command};
+use crate::exit::{CommandResult, ExitStatus, change_config};
 use crate::options::GlobalOptions;
 use crate::output::{Table, join_items, print_result};
 
@@ -22,10 +22,12 @@ pub enum Arguments {
 
 pub async fn run_command(options: &GlobalOptions, arguments: Arguments) -> CommandResult {
     let client = options.connect_client().await?;
-    if let Arguments::SetRegions { regions } = arguments {
-        run_admin_command(&client, AdminCommand::SetRowRegions(RowRegions(regions))).await?;
-    }
-    let config = client.get_current_config().await?;
+    let config = match arguments {
+        Arguments::List => client.get_current_config().await?,
+        Arguments::SetRegions { regions } => {
+            change_config(&client, AdminCommand::SetRowRegions(RowRegions(regions))).await?
+        }
+    };
     let (mut table, mut rows) = (Table::new(["ROW", "REGION", "NODES"]), Vec::new());
     for row in 0..config.row_count {
         let region = config.row_regions.find_region(row);

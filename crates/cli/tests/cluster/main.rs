@@ -60,5 +60,6 @@ mod status;
 mod sweeps;
 mod tails;
 mod trace;
+mod unread_results;
 mod upgrade;
 mod wallet_history;

@@ -15,7 +15,7 @@ use super::backup::get_statuses;
 use crate::deployment::{
     Deployment, DeploymentOption, NodeSpecification, ensure_one_row_per_host, iter_colocated_nodes,
 };
-use crate::exit::{CommandResult, ExitStatus, run_admin_command};
+use crate::exit::{CommandResult, ExitStatus, change_config, run_admin_command};
 use crate::health::ClusterHealth;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -110,10 +110,8 @@ async fn add_node(
     ensure_one_row_per_host(&record, &config.nodes)?;
     let (id, row, path) = (record.id, record.row, deployment.get_node_file_path(record.id));
     ensure!(!path.exists(), "node {id} already has the node file {}", path.display());
-    run_admin_command(client, AdminCommand::AddNode(record)).await?;
-
-    let genesis = create_genesis(&*client.get_config().await?);
-    ensure!(genesis.find_node(id).is_some(), "node {id} is not visible yet; repeat this command");
+    let genesis = create_genesis(&*change_config(client, AdminCommand::AddNode(record)).await?);
+    ensure!(genesis.find_node(id).is_some(), "node {id} was removed in the meantime");
     deployment.write_node_file(&authority, &genesis, id, &arguments.node, archive)?;
     let text = format!(
         "Added node {id} to row {row}. Copy {} to {}, and run there: mergeledger start NODE_FILE\n\
