@@ -10,5 +10,15 @@ A certificate that a release before 0.5.0 has issued is valid until it is revoke
 **Why the archive has no fix as a default.** A restore must succeed from the archive alone, after every node and the deployment's files are lost. So whatever a restore can read, any reader of the archive can.
 Encryption needs a key that is kept elsewhere, whose loss then loses the ledger. That is a new feature, with its own procedures, and was not attempted. Encryption by the bucket or the file system needs nothing from the ledger.
 
-**Old certificates.** Their expiry is signed, so only the verifier could shorten it. Rejecting them at an upgrade would stop every cluster that has followed the upgrade steps.
-A deadline some time after the upgrade would work, but was not attempted. [Rotating the authority](../docs/credentials.md#rotate-the-authority) ends all of them at once. No test covers this part.
+**Why old certificates have no automatic fix.** Their expiry, in 4096, is signed, so only a verifier could shorten it. Take two runs of an upgraded cluster whose operator does nothing further.
+In one, a certificate has leaked. In the other, a gateway or a node still uses it. The verifier sees the same bytes, so any time at which it ends the first also stops the second, although
+the release that issued the certificate stated no end. Only an operator's statement that all copies in use are replaced tells the runs apart. That statement exists:
+[`authority retire`](../docs/credentials.md#rotate-the-authority) ends all old certificates at once.
+
+| Option, compared by reasoning | Why it stops a cluster by surprise |
+| --- | --- |
+| A fixed date, or two years after the upgrade | `status` and the alert cannot see the profiles of callers, whose owners have never had to renew. A fixed date also stops every later upgrade at once. |
+| Reject them once the node's own certificate is renewed | `certificate renew` does not reach profiles that are kept elsewhere, and files are copied one by one. |
+| Reject one once its name has connected with a renewed certificate | Several machines can share a profile. It also ends no certificate that is never renewed. |
+
+None was built. The expected failure is `known_bug_certificate_of_an_earlier_release_expires`.

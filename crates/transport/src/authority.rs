@@ -257,6 +257,24 @@ mod tests {
         }
     }
 
+    /// listed-17. Releases before 0.5.0 kept the expiry of `CertificateParams::default`, in 4096.
+    #[test]
+    #[should_panic(expected = "a certificate of an earlier release is valid after 100 years")]
+    fn known_bug_certificate_of_an_earlier_release_expires() {
+        let authority = CertificateAuthority::generate(ClusterId(1)).unwrap();
+        let principal = Principal::Client { name: "admin".to_owned(), role: Role::Admin };
+        let (now, expiry) = (SystemTime::now(), CertificateParams::default().not_after);
+        let lifetime = SystemTime::from(expiry).duration_since(now).unwrap();
+        let earlier = authority.sign_credentials(&principal, &[], lifetime).unwrap();
+        let later_time = now + CERTIFICATE_LIFETIME * 50;
+        let current = authority.issue_credentials(&principal).unwrap();
+        current.verify_certificate(later_time).unwrap_err();
+        assert!(
+            earlier.verify_certificate(later_time).is_err(),
+            "a certificate of an earlier release is valid after 100 years"
+        );
+    }
+
     #[test]
     fn client_name_with_separator_is_rejected() {
         let principal = Principal::Client { name: "admin/alice".to_owned(), role: Role::Read };
