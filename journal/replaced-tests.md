@@ -308,3 +308,4 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it` | An expected failure again, because waits-2 undid that part of the fix. Its refund moved to `test_archived_refund_does_not_fail_other_payments`. | The same assertions and limits, but the lookups no longer pass. This row is by the change's author. |
 | `known_bug_requested_audit_finds_silent_corruption_of_an_old_object` | Replaced by `request_finds_silent_corruption_of_old_objects`, which polls the schedule, because the read now follows the audit (known-6). | It corrupts two objects instead of one, and requires the exact restorable block. Not checked by another helper yet. |
 | `test_installed_library_runs_its_example` | It substitutes both account IDs in one pass. A random payer that contained `1002` was corrupted, which failed one run. | As strict: the same examples and assertion. This row is by the change's author. |
+| `known_bug_accepted_payment_does_not_commit_after_its_revocation`; the system test of leases-4 | The first is split. With a recorded certificate it passes, on 16 runs instead of one. With its unrecorded certificate it stays an expected failure, under a longer name. The second is no longer an expected failure. | Stricter. This row is by the change's author. |
