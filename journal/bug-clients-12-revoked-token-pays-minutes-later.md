@@ -52,7 +52,7 @@ So did an operation whose credential expired during the halt.
 **Cost.** One pass over a block's column of actors, and one lookup per run of equal actors. It was not measured. An operation in flight at a revocation or an expiry is now unknown and not executed, also in a healthy cluster.
 
 **Tests.** In the simulator's `authority.rs`: `accepted_payment_does_not_commit_after_its_revocation`, `*_after_its_certificate_has_expired` and `copy_of_a_revoked_certificates_payment_commits_once_for_a_valid_client`.
-A token's operation takes the same path. Random runs revoke no credential.
+All three fail without the skip. A token's operation takes the same path. 2,000 new seeds of each workload passed, but random runs revoke no credential.
 
 **What remains.**
 
