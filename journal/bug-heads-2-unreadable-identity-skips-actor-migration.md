@@ -1,6 +1,6 @@
 # heads-2: A read error of `identity` at the upgrade halts a ledger of 0.5.0
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `heads`, a model, before the release of 0.6.0.
 
@@ -13,6 +13,7 @@ A backup of stopped nodes changes no file, and still accepts such a directory.
 
 **Cost.** A node with a bad sector in `identity` stays down until its disk is replaced, as with an unreadable log. Before, it rewrote the file.
 
-**What remains.** A file that is readable but fails its checksum is still replaced. The node then takes actors from its log, but does not repair its history.
+**The remainder.** A file that is readable but fails its checksum is replaced, and that skipped the repair of the history. Its format is unknown, so the node now begins the migration first.
+That costs one background read of the local history after such a corruption.
 
-**Test.** `read_error_changes_no_file_and_keeps_the_migration_and_the_mark`.
+**Tests.** `read_error_changes_no_file_and_keeps_the_migration_and_the_mark` and `corrupt_file_begins_the_migration_and_a_new_directory_does_not`.

@@ -1,6 +1,6 @@
 # upgrades-2: A node that starts empty at the upgrade keeps history without actors
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester `upgrades`, a model, before the release of 0.6.0.
 
@@ -13,6 +13,7 @@ Ignoring the actors of old blocks in `audit` was rejected, because the replicas 
 
 **Cost.** After a snapshot, a node reads its local history of 0.5.0 again in the background, once per process and opened replica.
 
-**What remains.** A crash within one tick of a snapshot that has only one response skips the repair. So does a restart before its end if the disk was full throughout.
+**The remainder.** The next tick wrote the file that records the migration, so a crash just after a short snapshot, or a full disk, skipped the repair.
+The node now writes it before it requests the first chunk. On a full disk, the transfer fails and is retried.
 
-**Test.** `node_that_starts_empty_repairs_the_history_of_its_snapshot`. It requires the repair to run; which sibling supplies the snapshot varies.
+**Tests.** `migration_is_durable_before_a_snapshot_of_a_ledger_of_0_5_0_is_installed` and `node_that_starts_empty_repairs_the_history_of_its_snapshot`. The second requires the repair to run; which sibling supplies the snapshot varies.
