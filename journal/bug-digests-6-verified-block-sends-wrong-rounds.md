@@ -17,4 +17,4 @@ Shard 8 of node 3 had wrong messages in step 3, and still the correct digest.
 The other order of messages exposed a slow machine that told a new client it was current, in `new_clients_avoid_a_row_of_slow_machines`. A slow log write showed its lag for only one feed update.
 It now does for one ping interval. Of 300 seeds of that scenario at a slowdown of 100, 14 failed before and none after.
 
-**Test.** `wrong_messages_of_a_verified_block_reach_no_second_row` runs that seed.
+**Test.** `wrong_messages_of_a_verified_block_reach_no_second_row` runs that seed, which [no longer reaches the trigger](weakened-tests.md#pinned-seeds).

@@ -10,4 +10,4 @@ Status: fixed. No release had it.
 
 **Fix.** A batch whose caller has left stops waiting for the lock, and submits no further slice. A submitted slice still keeps its memory until it has its results.
 
-**Test.** `batch_that_waits_for_another_is_dropped_with_its_connection`.
+**Test.** `batch_that_waits_for_another_is_dropped_with_its_connection` fails without either half of the fix.

@@ -22,6 +22,7 @@ it reported the median of its last five blocks, and finished none. The watermark
 **Fix.** A node's processing time is at least that of its current block so far. A follower yields to a node that is two control periods slower.
 
 **Test.** `latency_recovers_within_three_seconds_of_an_outage` runs the three seeds. The admission window changed their timing at the same time, and the 30,000 seeds were not run again, so their passing is weak evidence.
+They now [pass without the fix](weakened-tests.md#pinned-seeds). `slow_current_block_raises_the_processing_time_before_it_ends` does not.
 
 **What remains,** traced by the developer `reads`, a model, when seed 12286 failed once by 53 ms. `find_processing_time` counts only finished jobs, so a node whose job runs for 1.6 s reports 2 ms until it ends.
 That seed passes again only because timing has shifted. Adding the age of the running job has not been tried.

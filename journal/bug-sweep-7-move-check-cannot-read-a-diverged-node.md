@@ -12,4 +12,4 @@ Node 2 did have block 18 of shard 0 on its synced disk. It diverged in block 18 
 
 **Fix.** The check removes the mark from its copy of the disk, and reads the blocks. In the diverged shard, it counts only those before the wrong one. Exempting the node would have weakened it.
 
-**Test.** `move_ends_with_a_readable_majority_beside_a_diverged_node`. Any change of timing can end its trigger.
+**Test.** `move_ends_with_a_readable_majority_beside_a_diverged_node`. Changes of timing [have ended its trigger](weakened-tests.md#pinned-seeds).

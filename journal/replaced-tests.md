@@ -309,3 +309,8 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `known_bug_requested_audit_finds_silent_corruption_of_an_old_object` | Replaced by `request_finds_silent_corruption_of_old_objects`, which polls the schedule, because the read now follows the audit (known-6). | It corrupts two objects instead of one, and requires the exact restorable block. Not checked by another helper yet. |
 | `test_installed_library_runs_its_example` | It substitutes both account IDs in one pass. A random payer that contained `1002` was corrupted, which failed one run. | As strict: the same examples and assertion. This row is by the change's author. |
 | `known_bug_accepted_payment_does_not_commit_after_its_revocation`; the system test of leases-4 | The first is split. With a recorded certificate it passes, on 16 runs instead of one. With its unrecorded certificate it stays an expected failure, under a longer name. The second is no longer an expected failure. | Stricter. This row is by the change's author. |
+
+## The intermittent and weakened tests of 0.5.0
+
+[weakened-tests](weakened-tests.md) has their state, and the checks of the tests of frames-1 and libraries-6.
+It replaced three tests: `test_commit_rate_recovers_after_repeated_stalls`, whose bound now follows the lower of two calibrations; the test of frames-1; and a tied node's restart in a partition.
