@@ -306,7 +306,7 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | The samples of wire protocol 6 | New fields in two answers and four sequencer messages. | That protocol is not released. No sample of a released format changed. |
 | `random_files_get_the_outcomes_of_serial_submission` | For the profile of `global` with read ranges, a mint to an unreadable account is expected to be forbidden (sheets-1). | As strict, with the same seeds: the test requires that such a file applies nothing. |
 | `test_archived_lookup_does_not_fail_the_calls_that_a_library_merges_with_it` | An expected failure again, because waits-2 undid that part of the fix. Its refund moved to `test_archived_refund_does_not_fail_other_payments`. | The same assertions and limits, but the lookups no longer pass. This row is by the change's author. |
-| `known_bug_requested_audit_finds_silent_corruption_of_an_old_object` | Replaced by `request_finds_silent_corruption_of_old_objects`, which polls the schedule, because the read now follows the audit (known-6). | It corrupts two objects instead of one, and requires the exact restorable block. Not checked by another helper yet. |
+| `known_bug_requested_audit_finds_silent_corruption_of_an_old_object` | Replaced by `request_finds_silent_corruption_of_old_objects`, which polls the schedule, because the read now follows the audit (known-6). | It corrupts two objects instead of one, and requires the exact restorable block. [Checked below](#after-069100bb). |
 | `test_installed_library_runs_its_example` | It substitutes both account IDs in one pass. A random payer that contained `1002` was corrupted, which failed one run. | As strict: the same examples and assertion. This row is by the change's author. |
 | `known_bug_accepted_payment_does_not_commit_after_its_revocation`; the system test of leases-4 | The first is split. With a recorded certificate it passes, on 16 runs instead of one. With its unrecorded certificate it stays an expected failure, under a longer name. The second is no longer an expected failure. | Stricter. This row is by the change's author. |
 
@@ -314,3 +314,43 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 
 [weakened-tests](weakened-tests.md) has their state, and the checks of the tests of frames-1 and libraries-6.
 It replaced three tests: `test_commit_rate_recovers_after_repeated_stalls`, whose bound now follows the lower of two calibrations; the test of frames-1; and a tied node's restart in a partition.
+
+## After `069100bb`
+
+A model that did not write these changes checked them through `93e48351`. The verdicts are model-labelled.
+Its runs shared a machine with load averages of 90 to 215 on 32 cores.
+
+### Weaker
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_commit_rate_recovers_after_repeated_stalls` (flaky-1) | The 70% apply to the lower of two calibrations. The load, the faults and the gap bound are unchanged. | **Weaker: a fault test's limit changed after it failed.** The test was wrong to trust one calibration, but the second can only lower the bound: to 27% of the offered rate, at the extremes that its author measured. A run at 54% now passes, and that was the reported symptom. It has not failed on a build with known-18. The author's ten runs had niceness -19, which the test does not set. The simulator keeps the exact bound. |
+| `tied_node_answers_no_read_*` (weak-12) | Replaces the partition that `82d89e8a` removed from `suspension_survives_a_restart`. | Stricter than 0.5.0, which had no such test, and a planted bug fails it. **Weaker than the original,** which required that no replica serves and that all are disputed. It reads only from the second block after the watermark, and checks no write. |
+| The simulator's count of duplicate IDs (sweep-13) | Ignores a process that has run with an injected miscomputation. | **Weaker** by that process's whole life, also before and after the injection. The check was wrong, because that process's blocks are wrong by construction. Every other count and the history checker remain. |
+
+### As strict, or stricter
+
+| Tests | Change | Verdict |
+| --- | --- | --- |
+| `test_stalling_follower_whose_sibling_fails_does_not_delay_payments` (flaky-4) | Sets niceness -19 if it may. | As strict: the same load, stalls and 3 s. Other programs made the stall longer than the test states. It passed 2 of 2 runs. **Without `CAP_SYS_NICE` it is as intermittent as before:** 3 of 3 runs on busy cores failed, with 3.1 to 4.5 s. |
+| `batch_that_waits_for_another_is_dropped_with_its_connection` (frames-1) | Abandons both batches, with 32,000 payments instead of 20,000, and a wait of 400 ms instead of 1 s. | Stricter. The former test was wrong, because a 429 hid the bug. The test of relays-4 still requires that a first batch commits whole. On a slow machine, the second batch may not be waiting yet, and the test then passes without the fix. |
+| The hold races and the wallet's history (weak-5) | The bounds from before `d180f66e`. | Stricter. The mass expiry repeats only its setup. Three blocks of 200 ms are checked only in the simulator, without the final audit. |
+| `request_finds_silent_corruption_of_old_objects` (known-6) | Replaces the expected failure, and waits for the pass instead of the audit. | Stricter, for what `backup create` and `backup seal` wait for. It passed 100 of 100 runs. |
+| `test_restore_reports_the_blocks_of_a_second_generation_as_lost` (leases-1); the system test of leases-4 | No longer expected failures. | Stricter, with the same steps. The first detects the bug in `069100bb`. Its new variant with a nested abandonment only times out there. The remainders of both bugs have no expected failure. |
+| The expected failure of clients-12 | Split by whether the certificate is recorded. | Stricter: the former trigger is still an expected failure, and the recorded case also requires that the ID stays unused. The remainder for a deferred operation has no test. |
+| `settlement_that_a_global_credential_imported_into_0_5_0_counts` | A credential with ranges now counts too (upgrades-3). | As strict: the expectation follows the fix, and a new case checks its last block. |
+| `test_installed_library_runs_its_example` | Substitutes both IDs in one pass. | As strict. The former substitution was wrong. |
+| The offline backups, the verified block, truncated bodies and `own-files` | Restored or added assertions. | Stricter. |
+| `test_archived_refund_does_not_fail_other_payments`, the tests of distant rounds and of conflicting updates, `Row`, and two samples of wire protocol 6 | Extracted functions, and new fields. | As strict. No fixture of a released format changed. |
+
+No other expected failure was deleted.
+
+### Repeated runs of the new tests
+
+| Tests | Result |
+| --- | --- |
+| The expected failures of waits-1, feeds-5, parsers-1 and connect-4 | Each showed its bug in 5 of 5 runs. That of feeds-5 accepts any failed payment, and that of parsers-1 any closed connection. |
+| Those of independent-1, readers-5, rules-9, scopes-10 and seals-3 | 10 of 10 runs each |
+| Those of sweep-6, capacity-2 and the verification's age | One run each. They are simulations, so only a change of the code changes their verdicts. |
+| `test_backup_and_seal_find_silent_corruption_of_old_history` | Passed 5 of 5 runs, in 56 to 69 s of its 330. It failed 3 of 3 with `069100bb`: twice at `backup create`, and once only at `backup seal`. |
+| The tests of frames-1 and onset-1, the mass expiry and the wallet's history | Passed 3 of 3 runs, together on two cores |
