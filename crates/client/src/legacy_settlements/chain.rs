@@ -2,7 +2,7 @@
 //!
 //! Any caller can choose the ID and the `reference` of a settlement for a transfer of its own. So a
 //! record counts only if an earlier release accepted it, and it debits the payees of its parent.
-//! The exception is a settlement, but no parent, that was imported into 0.5.0: see [`is_import_into_0_5_0`].
+//! The exception is a settlement, but no parent, that was imported into 0.5.0: see [`Scan::add_record`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use futures_util::future::try_join;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
     AccountId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState, PaymentId,
-    PaymentSettlements, Settlement, SettlementAction, StoredOperation,
+    PaymentSettlements, Scope, Settlement, SettlementAction, StoredOperation,
 };
 
 use super::encoding::{SettlementRecord, derive_settlement_id, hash_key};
@@ -20,6 +20,9 @@ use crate::ClientError;
 /// A read ends at this many unused indices. Clients left no gap, and a replay of only some
 /// settlements left a shorter one.
 const MIN_LOOKAHEAD_COUNT: u32 = 4;
+/// Imports by credentials with ranges count at this many indices after the last other record.
+/// It bounds the cost of the records that the payee of one leg can forge.
+const MAX_RANGED_INDEX_COUNT: u32 = 1024;
 /// The chains of a query share their lookups up to this length. Longer ones are read one at a time.
 const MAX_SHARED_RECORD_COUNT: usize = 8;
 /// An answer ends with the list that reaches this many settlements.
@@ -197,10 +200,8 @@ impl LegacyChain {
 
     /// Ignores a transfer that debits no payee of the payment.
     fn add_settlement(&mut self, index: u32, stored: StoredOperation) {
-        let payment_legs = get_committed_legs(&self.payment);
-        if let Body::Transfer { legs, .. } = &stored.operation.body
-            && !legs.iter().any(|leg| payment_legs.iter().any(|it| it.to == leg.from))
-        {
+        let is_transfer = matches!(stored.operation.body, Body::Transfer { .. });
+        if is_transfer && !is_transfer_from_payee(&stored, &self.payment) {
             return;
         }
         if let Some(record) = self.decode_own_settlement(&stored).filter(|it| it.has_key_hash()) {
@@ -212,24 +213,49 @@ impl LegacyChain {
 
 /// The search for the records at the settlement IDs of one payment.
 struct Scan {
-    payment: PaymentId,
+    payment: StoredOperation,
     records: BTreeMap<u32, StoredOperation>,
+    /// An import by a credential with ranges counts only at a lower index.
+    ranged_end_index: u32,
     is_finished: bool,
+}
+
+impl Scan {
+    fn new(payment: StoredOperation) -> Self {
+        let ranged_end_index = MAX_RANGED_INDEX_COUNT;
+        Self { payment, records: BTreeMap::new(), ranged_end_index, is_finished: false }
+    }
+
+    /// Keeps `stored` if it counts. Each kept record extends the scan, so this must reject forgeries.
+    ///
+    /// Release 0.5.0 counted a lost settlement that was imported after a restore, and replayed its key.
+    /// A record only affects the legs whose payees it debits. It was stored, so its credential could
+    /// empty those accounts, and gains nothing from a forgery.
+    fn add_record(&mut self, index: u32, stored: StoredOperation, import_scope: Option<&Scope>) {
+        let has_ranges = import_scope.is_some_and(Scope::has_ranges);
+        if import_scope.is_some() && !is_transfer_from_payee(&stored, &self.payment)
+            || has_ranges && index >= self.ranged_end_index
+        {
+            return;
+        }
+        if !has_ranges {
+            self.ranged_end_index = index.saturating_add(1 + MAX_RANGED_INDEX_COUNT);
+        }
+        self.records.insert(index, stored);
+    }
 }
 
 /// A chain whose payers are known.
 struct ChainRead {
-    payment: StoredOperation,
     payers: Vec<AccountId>,
     scan: Scan,
 }
 
 impl ChainRead {
     async fn finish_read(mut self, history: &impl History) -> Result<LegacyChain, ClientError> {
-        advance_scans(history, std::slice::from_mut(&mut self.scan), usize::MAX).await?;
-        let (Self { payment, payers, scan }, (settlements, key_indices)) =
-            (self, Default::default());
-        let mut chain = LegacyChain { payment, payers, settlements, key_indices };
+        advance_scans(history, &mut [&mut self.scan], usize::MAX).await?;
+        let (Self { payers, scan }, (settlements, key_indices)) = (self, Default::default());
+        let mut chain = LegacyChain { payment: scan.payment, payers, settlements, key_indices };
         scan.records.into_iter().for_each(|(index, stored)| chain.add_settlement(index, stored));
         Ok(chain)
     }
@@ -240,20 +266,22 @@ async fn start_reads(
     history: &impl History,
     ids: &[PaymentId],
 ) -> Result<Vec<Option<ChainRead>>, ClientError> {
-    let create_scan = |&payment| Scan { payment, records: BTreeMap::new(), is_finished: false };
-    let mut scans = Vec::from_iter(ids.iter().map(create_scan));
-    let read_payments = async {
-        let payments = find_legacy_records(history, ids).await?;
-        read_payers(history, &payments).await.map(|payers| (payments, payers))
+    let payments = find_legacy_records(history, ids).await?;
+    let create_scan = |payment: &Option<StoredOperation>| {
+        payment.clone().filter(|it| !get_committed_legs(it).is_empty()).map(Scan::new)
     };
-    let ((payments, payers), ()) =
-        try_join(read_payments, advance_scans(history, &mut scans, MAX_SHARED_RECORD_COUNT))
-            .await?;
-    let create_read = |((payment, payers), scan): ((Option<_>, _), _)| {
-        let payment = payment.filter(|it| !get_committed_legs(it).is_empty())?;
-        Some(ChainRead { payment, payers, scan })
-    };
-    Ok(payments.into_iter().zip(payers).zip(scans).map(create_read).collect())
+    let mut scans = Vec::from_iter(payments.iter().map(create_scan));
+    let (payers, ()) = try_join(
+        read_payers(history, &payments),
+        advance_scans(
+            history,
+            &mut Vec::from_iter(scans.iter_mut().flatten()),
+            MAX_SHARED_RECORD_COUNT,
+        ),
+    )
+    .await?;
+    let create_read = |(payers, scan): (_, Option<_>)| Some(ChainRead { payers, scan: scan? });
+    Ok(payers.into_iter().zip(scans).map(create_read).collect())
 }
 
 async fn find_legacy_records(
@@ -264,31 +292,38 @@ async fn find_legacy_records(
     Ok(records.map(|it| it.filter(|stored| stored.is_legacy(history.get_end_block()))).collect())
 }
 
-/// Like [`find_legacy_records`] for the IDs of settlements, but also finds those that were imported.
+/// Like [`find_legacy_records`] for the IDs of settlements, but also finds those that may have been
+/// imported. Only those have a scope.
 async fn find_settlement_records(
     history: &impl History,
     ids: &[PaymentId],
-) -> Result<Vec<Option<StoredOperation>>, ClientError> {
-    let mut records = history.find_operations(ids).await?;
+) -> Result<Vec<Option<(StoredOperation, Option<Scope>)>>, ClientError> {
+    let records = history.find_operations(ids).await?;
     let is_later = |stored: &StoredOperation| !stored.is_legacy(history.get_end_block());
+    let mut config = None;
     if records.iter().flatten().any(is_later) {
-        let config = history.get_current_config().await?;
-        for record in &mut records {
-            record.take_if(|stored| is_later(stored) && !is_import_into_0_5_0(stored, &config));
-        }
+        config = Some(history.get_current_config().await?);
     }
-    Ok(records)
+    let add_scope = |stored: StoredOperation| match &config {
+        Some(config) if is_later(&stored) => {
+            find_import_scope(&stored, config).map(|scope| (stored, Some(scope)))
+        }
+        _ => Some((stored, None)),
+    };
+    Ok(records.into_iter().map(|record| record.and_then(add_scope)).collect())
 }
 
-/// Returns whether a credential of `global` may have submitted `stored` to release 0.5.0.
-///
-/// That release counted a lost settlement that was imported after a restore, and replayed its key.
-/// A record only affects the legs whose payees it debits. It was stored, so its credential could
-/// empty those accounts, and gains nothing from a forgery.
-fn is_import_into_0_5_0(stored: &StoredOperation, config: &ClusterConfig) -> bool {
-    let actor = config.audit_log.actors.find_actor(stored.actor);
-    stored.outcome.get_block() < config.find_protocol_6_block()
-        && actor.is_some_and(|it| it.scope.namespace.is_global())
+/// Returns the scope of the credential of `global` that submitted `stored` to release 0.5.0, if any.
+fn find_import_scope(stored: &StoredOperation, config: &ClusterConfig) -> Option<Scope> {
+    let scope = &config.audit_log.actors.find_actor(stored.actor)?.scope;
+    let is_early = stored.outcome.get_block() < config.find_protocol_6_block();
+    (is_early && scope.namespace.is_global()).then(|| scope.clone())
+}
+
+/// Returns whether `stored` is a transfer with a leg that debits a payee of `payment`.
+fn is_transfer_from_payee(stored: &StoredOperation, payment: &StoredOperation) -> bool {
+    let Body::Transfer { legs, .. } = &stored.operation.body else { return false };
+    legs.iter().any(|leg| get_committed_legs(payment).iter().any(|it| it.to == leg.from))
 }
 
 /// Returns none unless `stored` is a committed transfer.
@@ -336,7 +371,7 @@ async fn read_payers(
 /// Doubles the range of each scan until a lookup finds nothing, or it has over `max_record_count` records.
 async fn advance_scans(
     history: &impl History,
-    scans: &mut [Scan],
+    scans: &mut [&mut Scan],
     max_record_count: usize,
 ) -> Result<(), ClientError> {
     loop {
@@ -345,7 +380,8 @@ async fn advance_scans(
             if !scan.is_finished && scan.records.len() <= max_record_count {
                 let first = scan.records.keys().next_back().map_or(0, |index| index + 1);
                 let indices = first..first + MIN_LOOKAHEAD_COUNT.max(scan.records.len() as u32);
-                ids.extend(indices.clone().map(|index| derive_settlement_id(scan.payment, index)));
+                let payment = scan.payment.operation.id;
+                ids.extend(indices.clone().map(|index| derive_settlement_id(payment, index)));
                 active_scans.push((scan, indices));
             }
         }
@@ -355,8 +391,11 @@ async fn advance_scans(
         let mut records = find_settlement_records(history, &ids).await?.into_iter();
         for (scan, indices) in active_scans {
             let previous_count = scan.records.len();
-            let entries = indices.zip(&mut records);
-            scan.records.extend(entries.filter_map(|(index, stored)| Some((index, stored?))));
+            for (index, record) in indices.zip(&mut records) {
+                if let Some((stored, import_scope)) = record {
+                    scan.add_record(index, stored, import_scope.as_ref());
+                }
+            }
             scan.is_finished = scan.records.len() == previous_count;
         }
     }

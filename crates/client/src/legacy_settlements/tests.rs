@@ -96,6 +96,19 @@ impl FakeHistory {
         id
     }
 
+    /// Stores `body` at the settlement IDs with `indices`, as a credential of 0.5.0 with `scope` did.
+    fn import_records(&mut self, scope: Scope, indices: impl Iterator<Item = u32>, body: &Body) {
+        let credential = Credential::Token { name: "import".into() };
+        let actor =
+            Actor { credential, scope, first_block: END_BLOCK, is_revoked: false, end_block: None };
+        self.2 = Actors(Arc::new(vec![actor]));
+        for id in indices.map(|index| derive_settlement_id(PAYMENT, index)) {
+            let operation = Operation { id, body: body.clone() };
+            let stored = StoredOperation::new(operation, Outcome::new(BlockNumber(49), None));
+            self.0.insert(id, StoredOperation { actor: ActorId(1), ..stored });
+        }
+    }
+
     fn read_list(&self, payment: PaymentId) -> PaymentSettlements {
         list_settlements(self, &[payment]).now_or_never().unwrap().unwrap().remove(0).unwrap()
     }
@@ -281,6 +294,84 @@ fn settlement_that_a_global_credential_imported_into_0_5_0_counts() {
             history.match_key(7, SettlementAction::create_refund(None)).is_some(),
             is_counted
         );
+    }
+}
+
+fn create_ranged_scope(account: u64) -> Scope {
+    Scope { debit_accounts: account.to_string().parse().unwrap(), ..Scope::from(Role::Pay) }
+}
+
+/// Returns a transfer of 1 to account 1.
+fn create_transfer_body(from: u64) -> Body {
+    FakeHistory::new(&[(from, 1, 1)]).0[&PAYMENT].operation.body.clone()
+}
+
+/// Returns the last index of each range that a scan would read if it kept every record.
+fn list_sparse_indices() -> impl Iterator<Item = u32> {
+    (0..300).scan(0, |end_index, record_count| {
+        *end_index += record_count.max(4);
+        Some(*end_index - 1)
+    })
+}
+
+/// respell-1.
+#[test]
+fn transfers_of_another_tenant_do_not_extend_a_scan() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+    history.import_records(
+        create_ranged_scope(66),
+        list_sparse_indices(),
+        &create_transfer_body(66),
+    );
+    assert_eq!(history.read_list(PAYMENT).settlements, []);
+    assert_eq!(history.1.get(), 2, "the parent, and one range of indices");
+}
+
+/// respell-1.
+#[test]
+fn transfers_of_one_payee_extend_a_scan_by_a_bounded_range() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100), (1, 66, 5000)]);
+    history.import_records(
+        create_ranged_scope(66),
+        list_sparse_indices(),
+        &create_transfer_body(66),
+    );
+    assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), 100), (AccountId(1), 5000 - 45)]);
+    assert_eq!(history.1.get(), 47, "the parent, 45 ranges with a record, and one without");
+}
+
+/// Returns the remainder of 9,000 after 2,000 old refunds of 1, and 3,000 that `scope` imported.
+fn read_remainder_after_long_import(scope: Scope) -> u64 {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 9000)]);
+    for index in 0..2000 {
+        history.commit_transfer(derive_settlement_id(PAYMENT, index), &[(HOLDS, 1, 1)], 0, 0);
+    }
+    history.import_records(scope, 2000..5000, &create_transfer_body(HOLDS));
+    history.read_legs(PAYMENT)[0].1
+}
+
+/// respell-1.
+#[test]
+fn import_is_bounded_only_with_ranges_and_from_the_last_old_settlement() {
+    assert_eq!(read_remainder_after_long_import(Scope::from(Role::Pay)), 4000);
+    assert_eq!(read_remainder_after_long_import(create_ranged_scope(HOLDS)), 7000 - 1024);
+}
+
+/// upgrades-3.
+#[test]
+#[should_panic(expected = "the remainder omits imported refunds")]
+fn known_bug_every_refund_that_a_credential_with_ranges_imported_counts() {
+    let remainder = read_remainder_after_long_import(create_ranged_scope(HOLDS));
+    assert_eq!(remainder, 4000, "the remainder omits imported refunds");
+}
+
+/// respell-2.
+#[test]
+fn imported_record_is_listed_only_if_it_is_a_transfer() {
+    for scope in [create_ranged_scope(66), Scope::from(Role::Pay)] {
+        let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+        history.import_records(scope, 0..1, &Body::Cancel);
+        assert_eq!(history.read_list(PAYMENT).settlements, []);
     }
 }
 
