@@ -1,6 +1,6 @@
 # upgrades-3: An old refund that 0.5.0 has imported is paid again after the upgrade
 
-Status: fixed
+Status: fixed, except beyond 1,024 settlements of one payment that a credential with ranges has imported
 
 **Found by** the tester `upgrades`, a model, as a regression of the fix of scopes-10 and scopes-11. **Promises:** S1, S3, S4.
 
@@ -18,6 +18,11 @@ Two further changes keep such a forgery harmless:
 
 - It could carry the hash of "refund the remainder" and a guessed key, and so answer the refund of all legs as a repeat. A repeat of that request now needs a record that took every remainder, and otherwise gets `id_conflict`.
 - Every restored block used to count as a block of 0.5.0. Restore points now [have the first block of rules 6](bug-rules-9-removed-limit-keeps-usage.md), so a transfer to 0.6.0 does not begin to count after a restore, unless the point predates the upgrade.
+
+That argument missed the scan itself, which caused [respell-1](bug-respell-1-forged-records-block-old-refund.md) and [respell-2](bug-respell-2-foreign-record-listed-as-settlement.md).
+
+**Still open.** The fix of respell-1 counts an import with ranges only at the 1,024 indices after the payment's last other record. A longer one cannot be told from a payee's forgery.
+`known_bug_every_refund_that_a_credential_with_ranges_imported_counts` shows it, and the changelog has an upgrade step.
 
 **Cost.** One read of the current configuration for each lookup round that finds a later record at a settlement's ID. A payee's forgery in 0.5.0 can occupy a key of its payment, as its own refund could.
 
