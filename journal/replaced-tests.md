@@ -309,6 +309,7 @@ It read every hunk that changes an existing test, harness, checker, simulator mo
 | `known_bug_requested_audit_finds_silent_corruption_of_an_old_object` | Replaced by `request_finds_silent_corruption_of_old_objects`, which polls the schedule, because the read now follows the audit (known-6). | It corrupts two objects instead of one, and requires the exact restorable block. [Checked below](#after-069100bb). |
 | `test_installed_library_runs_its_example` | It substitutes both account IDs in one pass. A random payer that contained `1002` was corrupted, which failed one run. | As strict: the same examples and assertion. This row is by the change's author. |
 | `known_bug_accepted_payment_does_not_commit_after_its_revocation`; the system test of leases-4 | The first is split. With a recorded certificate it passes, on 16 runs instead of one. With its unrecorded certificate it stays an expected failure, under a longer name. The second is no longer an expected failure. | Stricter. This row is by the change's author. |
+| `settlement_that_an_unscoped_credential_imported_into_0_5_0_counts` | `cf65c56d` renamed it to `settlement_that_a_global_credential_imported_into_0_5_0_counts`. With ranges, a record of block 49 now counts (upgrades-3), and a new case requires that one of block 50 does not. | As strict, apart from that intended change: the other three cases, the fixture and both assertions are the same. Checked by the developer `scan`, a model, which did not write it. The inverted case was the only one with ranges, and nothing tested a forger's effect on the scan. The tests of respell-1 and -2 now do. |
 
 ## The intermittent and weakened tests of 0.5.0
 
