@@ -23,9 +23,10 @@ So did the IDs `+4915112345`, `2027.10`, `12E3`, `-0032` and one of 19 digits, a
 | Both IDs have the same rounded value | Stops at consecutive IDs of 16 or more digits, and at the hexadecimal `00e1` and `00e2`. |
 | Look up each new number's value in the ledger | Stops October's `2027.10` because of January's `2027.1`. |
 
-**What remains.** Any other change of an `id`, such as a reformatted date, is a visibly different ID, and so another payment. Every run that passes the check, also one with invalid rows, replaces the earlier results.
+**What remains.** Any other change of an `id`, such as a reformatted date, is a visibly different ID, and so another payment. A run with invalid rows replaced the earlier results until [respell-4](bug-respell-4-rejected-run-erases-paid-spellings.md).
+Without those results, a reformatted number pays again: `known_bug_reformatted_number_is_found_without_the_earlier_results`.
 
-**Cost.** Two payments with equal accounts and amounts need IDs that are not spellings of each other, even if their memos differ. A counter of over 15 digits stops if it reaches the number to which an equal payment of the previous run rounds up.
+**Cost.** Two payments with equal accounts and amounts need IDs that are not spellings of each other, even if their memos differ. A counter of over 15 digits stops if it reaches the number to which an equal payment of the previous run rounds up ([respell-3](bug-respell-3-payroll-stops-in-october.md)).
 The index now also has the numbers of over 15 significant digits; not measured.
 
 **Tests.** `row_that_a_spreadsheet_has_reformatted_is_not_paid_again` fails without the fix. `equal_payments_under_similar_numbers_are_all_paid` guards against false stops, and `number_is_printed_as_its_truncated_and_rounded_value` has the notations.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** An unreadable parent in the settlement log stops every profile with read ranges. In a namespace a readable parent is enough, because its list has all of the namespace's settlements.
 Looking up the derived ID instead would miss a settlement with a reassigned ID.
 
-**Cost.** Such a profile also stops if the logged attempt did not commit. The message names a wider profile or another `id`.
+**Cost.** Such a profile also stops if the logged attempt did not commit. The message names a wider profile of [the same namespace](bug-respell-5-advice-leads-to-another-namespace.md), or another `id`.
 
 **Test.** `edited_row_of_a_namespace_is_not_applied_again_if_its_first_parent_is_unreadable` fails without the fix.

@@ -87,7 +87,7 @@ async fn plan_file<R: Record>(
         first_block.get_or_insert(block);
         file_respellings.extend(respellings);
         if file_respellings.len() > MAX_RESPELLING_COUNT {
-            return Err(file_respellings[0].create_error());
+            return Err(file_respellings[0].create_error(&input.options));
         }
         plan.has_capped_account |= accounts.iter().flatten().any(|account| {
             account.limits.debit_cap_per_block.or(account.limits.credit_cap_per_block).is_some()
@@ -132,7 +132,7 @@ async fn plan_file<R: Record>(
         std::mem::swap(&mut keys, &mut new_keys);
     }
     keys.extend(new_keys);
-    check_spellings::<R>(&file_respellings, &mut keys)?;
+    check_spellings::<R>(&file_respellings, &mut keys, &input.options)?;
     Ok((report, plan, keys))
 }
 

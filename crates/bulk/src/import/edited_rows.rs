@@ -12,7 +12,7 @@ use mergeledger_schema::{OperationId, quote_text, unescape_formula};
 use mergeledger_types::{BlockNumber, Body, PaymentId, Settlement, StoredOperation};
 
 use super::key_lookup::{SettlementLookup, SettlementPair, find_settlements, has_hidden_ids};
-use super::results::{list_results_paths, open_results};
+use super::results::{list_earlier_results, list_results_paths, open_results};
 use super::settlement_log::{AttemptState, LogRow, read_log};
 use super::{Entry, ImportOptions, Record};
 use crate::BulkError;
@@ -158,8 +158,8 @@ fn create_edit_error(line: u64, id: &str, settlement: &Settlement) -> BulkError 
 fn create_hidden_record_error(line: u64, id: &str) -> BulkError {
     let message = format!(
         "an earlier run may have applied the id {} from this line, and the profile's read ranges \
-         can hide that record; use a profile that can read all accounts, or give a new payment \
-         another id",
+         can hide that record; use a profile of the same namespace that can read all accounts, \
+         or give a new payment another id. A profile of another namespace pays every row again",
         quote_text(id)
     );
     BulkError::Malformed { line, message }
@@ -178,7 +178,7 @@ pub(super) async fn check_previous_results<R: Record>(
     new_keys: &[R::Key],
     last_block: BlockNumber,
 ) -> Result<(), BulkError> {
-    for mut reader in list_results_paths(options).iter().filter_map(|it| open_results(it)) {
+    for mut reader in list_earlier_results(options).iter().filter_map(|it| open_results(it)) {
         let (mut candidates, mut candidate_count) = (Candidates::new(), 0);
         // A killed run can leave an incomplete last row.
         while let Ok(Some(row)) = reader.read_row() {

@@ -193,7 +193,13 @@ async fn import_records<R: Record>(
         let total_row_count = report.rows;
         let on_progress =
             |row_count| on_progress(ImportProgress::Applying { row_count, total_row_count });
-        let results = process_windows(is_applied.then_some(client), &input, on_progress).await?;
+        let omits_rows = !is_applied || report.invalid > 0;
+        let mut results_file = ResultsFile::create(options, R::HAS_TEXT_IDS && omits_rows).await?;
+        let client = is_applied.then_some(client);
+        let results = process_windows(client, &input, &mut results_file, on_progress).await?;
+        if R::HAS_TEXT_IDS && !omits_rows {
+            results_file.remove_copy().await;
+        }
         if !options.is_dry_run {
             report = ImportReport {
                 is_submitted: is_applied,
@@ -244,9 +250,9 @@ fn check_total<R: Record>(input: &InputFile<R>, report: &ImportReport) -> Result
 async fn process_windows<R: Record>(
     client: Option<&Client>,
     input: &Arc<InputFile<R>>,
+    results_file: &mut ResultsFile,
     on_progress: impl Fn(u64),
 ) -> Result<ImportReport, BulkError> {
-    let mut results_file = ResultsFile::create(&input.options).await?;
     let (windows, reader) = input.spawn_window_reader();
     let mut windows = windows
         .map(|entries| {

@@ -17,7 +17,7 @@ use mergeledger_types::{MAX_LEG_COUNT, PaymentId};
 
 use super::key_lookup::{SettlementPair, find_operations};
 use super::number_format::list_reformatted_numbers;
-use super::results::{list_results_paths, open_results};
+use super::results::{list_earlier_results, open_results};
 use super::spill_map::SpillMap;
 use super::{Entry, ImportOptions, Record};
 use crate::BulkError;
@@ -43,7 +43,7 @@ pub(super) struct EarlierSpellings(SpillMap<String>);
 impl EarlierSpellings {
     pub fn read_results<R: Record>(options: &ImportOptions) -> Result<Self, BulkError> {
         let mut spellings = Self(SpillMap::new(MAX_RESIDENT_SPELLING_COUNT));
-        let paths = if R::HAS_TEXT_IDS { list_results_paths(options) } else { Vec::new() };
+        let paths = if R::HAS_TEXT_IDS { list_earlier_results(options) } else { Vec::new() };
         for mut reader in paths.iter().filter_map(|path| open_results(path)) {
             // A killed run can leave an incomplete last row.
             while let Ok(Some(row)) = reader.read_row() {
@@ -114,13 +114,28 @@ pub(super) struct Respelling {
 }
 
 impl Respelling {
-    pub fn create_error(&self) -> BulkError {
+    /// The row may be a new payment, so the message states a condition, and what to do in each case.
+    pub fn create_error(&self, options: &ImportOptions) -> BulkError {
         let (id, paid_id) = (quote_text(&self.id), quote_text(&self.paid_id));
-        let message = format!(
-            "the payment {id} was already paid under the id {paid_id}, so a spreadsheet may have \
-             changed the leading zeros, the case or the number format; restore the id in every row, \
-             or give a new payment another id"
-        );
+        let message = if fold_id(&self.id) == fold_id(&self.paid_id) {
+            format!(
+                "the payment {id} was already paid under the id {paid_id} if a spreadsheet has \
+                 changed its leading zeros or case, because both have the same accounts and \
+                 amounts; restore the id in every row, or give a new payment another id"
+            )
+        } else {
+            // Only the earlier results lead from a number to its other notations.
+            let paths = list_earlier_results(options);
+            let paths = Vec::from_iter(paths.iter().map(|path| path.display().to_string()));
+            format!(
+                "check whether the payment {id} was already paid under the id {paid_id}, which has \
+                 the same accounts and amounts, and which a spreadsheet can reformat or round to \
+                 that number. If so, take the ids from the original file. If it is a new payment, \
+                 and every id is as the file's source wrote it, keep the ids, move {} to another \
+                 directory, and run the command again",
+                paths.join(" and ")
+            )
+        };
         BulkError::Malformed { line: self.line, message }
     }
 }
@@ -129,11 +144,12 @@ impl Respelling {
 pub(super) fn check_spellings<R: Record>(
     respellings: &[Respelling],
     keys: &mut [R::Key],
+    options: &ImportOptions,
 ) -> Result<(), BulkError> {
     keys.sort_unstable();
     let has_id = |id| R::parse_key(id).is_ok_and(|key| keys.binary_search(&key).is_ok());
     let respelling = respellings.iter().find(|respelling| !has_id(&respelling.paid_id));
-    respelling.map_or(Ok(()), |respelling| Err(respelling.create_error()))
+    respelling.map_or(Ok(()), |respelling| Err(respelling.create_error(options)))
 }
 
 /// The IDs of `new_entries` are unused. Omits the spellings that `entries`, their window, has.

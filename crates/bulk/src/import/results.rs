@@ -1,4 +1,7 @@
 //! The results file: one row for each input row, in input order.
+//!
+//! The next run's check needs the IDs that were submitted. So a run that is known to omit rows, whose
+//! `id` may have been altered, keeps a copy of the results that it replaces.
 
 use std::borrow::Cow;
 use std::fs::{OpenOptions, TryLockError};
@@ -9,13 +12,14 @@ use mergeledger_client::SubmitResult;
 use mergeledger_schema::{Decimal, response::ResultResponse};
 use mergeledger_types::Refusal;
 use serde::Serialize;
-use tokio::{fs::File, io::AsyncWriteExt};
+use tokio::{fs::File, io::AsyncWriteExt, task::spawn_blocking};
 
 use super::planner::Prediction;
+use super::settlement_log::is_system_path;
 use super::{Entry, ImportOptions, Record, RowError};
-use crate::BulkError;
 use crate::encoder::{Format, RowEncoder};
 use crate::rows::{Columns, RowReader};
+use crate::{BulkError, join_task};
 
 const COLUMNS: &str = "line,id,status,block,replayed,reason,account,message";
 
@@ -50,6 +54,19 @@ pub(super) fn list_results_paths(options: &ImportOptions) -> Vec<PathBuf> {
     let default_path = derive_results_path(&options.input_path);
     let other_path = options.results_path.clone().filter(|path| *path != default_path);
     other_path.into_iter().chain([default_path]).collect()
+}
+
+fn derive_copy_path(results_path: &Path) -> PathBuf {
+    results_path.with_added_extension("last-submitted")
+}
+
+/// Returns the existing results files of earlier runs, including their copies.
+pub(super) fn list_earlier_results(options: &ImportOptions) -> Vec<PathBuf> {
+    let paths = list_results_paths(options).into_iter();
+    paths
+        .flat_map(|path| [path.clone(), derive_copy_path(&path)])
+        .filter(|it| it.is_file())
+        .collect()
 }
 
 /// Returns `None` unless `path` is a regular file with results. Its first columns are `id`, `line`, `block` and `status`.
@@ -131,15 +148,24 @@ pub(super) struct ResultsFile(Option<(PathBuf, File)>);
 
 impl ResultsFile {
     /// Runs before anything is submitted, so that a bad path costs nothing.
-    pub async fn create(options: &ImportOptions) -> Result<Self, BulkError> {
+    pub async fn create(options: &ImportOptions, keeps_copy: bool) -> Result<Self, BulkError> {
         let Some(path) = &options.results_path else { return Ok(Self(None)) };
         if same_file::is_same_file(path, &options.input_path).unwrap_or(false) {
             return Err(convert_error(path, io::Error::other("it is the input file")));
         }
-        let file = open_exclusively(path).map_err(|error| convert_error(path, error))?;
+        let owned_path = path.clone();
+        let file =
+            join_task(spawn_blocking(move || open_exclusively(&owned_path, keeps_copy))).await?;
         let mut results_file = Self(Some((path.clone(), file.into())));
         results_file.write_rows(&get_format(path).encode_header(COLUMNS)).await?;
         Ok(results_file)
+    }
+
+    /// Ignores errors, because the rows are applied, and a stale copy only adds lookups.
+    pub async fn remove_copy(&self) {
+        if let Some((path, _)) = &self.0 {
+            _ = tokio::fs::remove_file(derive_copy_path(path)).await;
+        }
     }
 
     pub async fn write_rows(&mut self, bytes: &[u8]) -> Result<(), BulkError> {
@@ -150,16 +176,47 @@ impl ResultsFile {
 }
 
 /// Truncates a regular file only after locking it, because two runs would overwrite each other's rows.
-fn open_exclusively(path: &Path) -> io::Result<std::fs::File> {
-    let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
-    if file.metadata()?.is_file() {
+fn open_exclusively(path: &Path, keeps_copy: bool) -> Result<std::fs::File, BulkError> {
+    let convert = |error| convert_error(path, error);
+    let file =
+        OpenOptions::new().write(true).create(true).truncate(false).open(path).map_err(convert)?;
+    if file.metadata().map_err(convert)?.is_file() {
         file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another import is writing it"),
-            TryLockError::Error(error) => error,
+            TryLockError::WouldBlock => convert(io::Error::other("another import is writing it")),
+            TryLockError::Error(error) => convert(error),
         })?;
-        file.set_len(0)?;
+        if keeps_copy && !is_system_path(path) && has_submitted_row(path) {
+            copy_results(path)?;
+        }
+        file.set_len(0).map_err(convert)?;
     }
     Ok(file)
+}
+
+/// Returns whether the results at `path` have a row that has paid or can still pay.
+fn has_submitted_row(path: &Path) -> bool {
+    let Some(mut reader) = open_results(path) else { return false };
+    while let Ok(Some(row)) = reader.read_row() {
+        if matches!(row.get_text(3), Some("committed" | "unknown")) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Tolerates an unwritable directory, because an existing results file can be writable without it.
+fn copy_results(path: &Path) -> Result<(), BulkError> {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+    let copy_path = derive_copy_path(path);
+    // Another user may own the earlier copy.
+    _ = std::fs::remove_file(&copy_path);
+    match std::fs::copy(path, &copy_path).and_then(|_| std::fs::File::open(&copy_path)?.sync_all())
+    {
+        Err(error) if !matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+            Err(convert_error(&copy_path, error))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn convert_error(path: &Path, error: io::Error) -> BulkError {

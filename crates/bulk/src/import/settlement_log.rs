@@ -132,7 +132,7 @@ fn append_rows<'a, R: Record>(
 }
 
 /// `/dev/stdout` is a symbolic link, whose target can be a regular file.
-fn is_system_path(path: &Path) -> bool {
+pub(super) fn is_system_path(path: &Path) -> bool {
     path.starts_with("/dev") && !path.starts_with("/dev/shm") || path.starts_with("/proc")
 }
 

@@ -15,7 +15,8 @@ use unicode_normalization::is_nfc;
 const DEFECT_PATTERNS: [(&str, &str); 10] = [
     (
         r"^[+-]?[0-9]+([.,][0-9]*)?[Ee]\+[0-9]+$|^[0-9][.,][0-9]+[Ee]-?[0-9]+$",
-        "is a number that a spreadsheet has rounded; format the column as text",
+        "is a number that a spreadsheet has rounded, and another cell format does not restore its \
+         digits; take the IDs from the original file",
     ),
     (
         r"^[0-9]+[.,]00?$|^[0-9]{1,3}(,[0-9]{3})+(\.00?)?$",
@@ -49,7 +50,8 @@ pub(crate) fn parse_payment_id(text: &str) -> Result<PaymentId, String> {
     let id = OperationId::derive_payment_id(text)?;
     let Some(defect) = find_defect(text) else { return Ok(id) };
     Err(format!(
-        "{} {defect}. Before you change it, check that it is unpaid: `mergeledger payment get {id}`",
+        "{} {defect}. Before you change it, check that it is unpaid: `mergeledger payment get {id}`. \
+         That finds only this exact text, so if a program has altered the ID, restore the original",
         quote_text(text)
     ))
 }

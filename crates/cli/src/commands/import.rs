@@ -243,7 +243,7 @@ fn get_advice(report: &ImportReport) -> &'static str {
         }
         ImportReport { dry_run: true, .. } => "Dry run: nothing was applied.",
         ImportReport { is_forbidden: true, .. } => {
-            "The profile's role or account ranges do not permit some rows. Run the command again with another profile."
+            "The profile's role or account ranges do not permit some rows. Run the command again with another profile of the same namespace: one of another namespace pays every row again."
         }
         ImportReport { unknown: 1.., .. } | ImportReport { is_timed_out: true, .. } => {
             "The cluster stopped answering. Run the same command again: nothing is applied twice."

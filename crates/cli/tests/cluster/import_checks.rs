@@ -162,7 +162,7 @@ fn row_above_the_role_is_invalid_before_any_row_is_applied() {
     for (arguments, expected) in [
         ("payments p.csv --dry-run", "line 2: row: needs the role mint"),
         ("payments p.csv", "line 2: row: needs the role mint"),
-        ("payments p.csv --skip-invalid", "again with another profile"),
+        ("payments p.csv --skip-invalid", "again with another profile of the same namespace"),
         ("accounts a.csv --dry-run", "line 2: row: needs the role admin"),
     ] {
         let text = cluster.run_text(&format!("--profile pay.toml import {arguments}"), 1);
@@ -329,6 +329,87 @@ fn equal_payments_under_similar_numbers_are_all_paid() {
         import_annotated_rows(&cluster, &format!("{id},,1,2,10,,,,"), 0);
     }
     assert_eq!(cluster.export_balances()[&2], 70);
+}
+
+/// Imports a payment of 10 for each of the space-separated `ids`. Returns stderr.
+fn import_equal_payments(cluster: &TestCluster, ids: &str, options: &str) -> String {
+    let rows = String::from_iter(ids.split(' ').map(|id| format!("{id},mint,2,10,XTS\n")));
+    cluster.write_file("p.csv", format!("id,kind,to,amount,asset\n{rows}"));
+    let total = 10 * ids.split(' ').filter(|id| !id.contains("E+")).count();
+    let arguments = format!("import payments p.csv --expected-total {total} {options}");
+    get_stderr(&cluster.run_command(&arguments))
+}
+
+/// respell-4.
+#[test]
+fn run_that_omits_rows_keeps_the_paid_spellings() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(2, 0)]);
+    for (prefix, results_option) in [(1, ""), (2, ""), (3, "--results r.jsonl")] {
+        import_equal_payments(&cluster, &format!("{prefix}234567890123456789"), results_option);
+        let texts = ["", "", "--dry-run", "--skip-invalid"].map(|option| {
+            let options = format!("{results_option} {option}");
+            import_equal_payments(&cluster, &format!("{prefix}.23457E+18"), &options)
+        });
+        import_equal_payments(&cluster, &format!("{prefix}234567890123450000"), results_option);
+        assert_eq!(cluster.export_balances()[&2], 10 * prefix);
+        assert!(texts.iter().all(|it| it.contains("IDs from the original file")), "{texts:?}");
+    }
+    import_equal_payments(&cluster, "next", "");
+    assert!(!cluster.get_directory().join("p.csv.results.csv.last-submitted").exists());
+}
+
+/// respell-3.
+#[test]
+fn stop_at_a_rounded_number_names_the_results_files_that_cause_it() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(2, 0)]);
+    import_equal_payments(&cluster, "1000000002202709", "");
+    import_equal_payments(&cluster, "1E+15", "");
+    let text = import_equal_payments(&cluster, "1000000002202710", "");
+    let names = ["p.csv.results.csv", "p.csv.results.csv.last-submitted"];
+    assert!(text.contains("check whether the payment"), "{text}");
+    assert!(text.contains(&format!("move {} to another directory", names.join(" and "))), "{text}");
+    for name in names {
+        std::fs::remove_file(cluster.get_directory().join(name)).unwrap();
+    }
+    import_equal_payments(&cluster, "1000000002202710", "");
+    assert_eq!(cluster.export_balances()[&2], 20);
+}
+
+/// Imports each of `files` under one name, and returns the number of payments.
+fn count_payments_of_files(files: &[&str], options: &str) -> i64 {
+    let cluster = start_cluster();
+    cluster.import_accounts([(2, 0)]);
+    for ids in files {
+        import_equal_payments(&cluster, ids, options);
+    }
+    cluster.export_balances()[&2] / 10
+}
+
+/// respell-3.
+#[test]
+#[should_panic(expected = "expected 2 payments, got 1")]
+fn known_bug_new_id_to_which_a_paid_one_rounds_is_paid() {
+    let count = count_payments_of_files(&["1000000002202709", "1000000002202710"], "");
+    assert!(count == 2, "expected 2 payments, got {count}");
+}
+
+/// connect-1.
+#[test]
+#[should_panic(expected = "expected 1 payment, got 2")]
+fn known_bug_reformatted_number_is_found_without_the_earlier_results() {
+    let count = count_payments_of_files(&["+4915112345", "4915112345"], "--results /dev/null");
+    assert!(count == 1, "expected 1 payment, got {count}");
+}
+
+/// respell-4.
+#[test]
+#[should_panic(expected = "expected 2 payments, got 3")]
+fn known_bug_rounded_number_is_found_after_two_runs_that_skip_it() {
+    let files = ["a 1234567890123456789", "a 1.2E+18", "a 1.2E+18", "a 1234567890123450000"];
+    let count = count_payments_of_files(&files, "--skip-invalid");
+    assert!(count == 2, "expected 2 payments, got {count}");
 }
 
 #[test]

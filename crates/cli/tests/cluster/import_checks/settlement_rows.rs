@@ -184,6 +184,23 @@ fn edited_row_of_a_namespace_is_not_applied_again_if_its_first_parent_is_unreada
     import_rows(&cluster, &original, "--profile wide.toml --results /dev/null", 0);
     let text = import_rows(&cluster, &edited, "--profile narrow.toml", 1);
     assert!(text.contains("read ranges can hide that record"), "{text}");
+    assert!(text.contains("use a profile of the same namespace"), "{text}");
+}
+
+/// respell-5.
+#[test]
+#[should_panic(expected = "read ranges can hide that record")]
+fn known_bug_settlement_log_of_another_namespace_does_not_stop_the_import() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(1, 100), (2, 0), (3, 100), (4, 0)]);
+    for (from, to) in [(1, 2), (3, 4)] {
+        cluster.run_json(&format!(
+            "certificate issue --name shop{to} --role pay --namespace shop{to} --read-accounts {from}-{to}"
+        ));
+        let profile = format!("--profile shop{to}.toml");
+        cluster.run_json(&format!("{profile} pay --id order --from {from} --to {to} --amount 100"));
+        import_rows(&cluster, "a,refund,,,40,XTS,order", &profile, 0);
+    }
 }
 
 /// Derives the same settlement ID for `order-1` as the key `007`.
