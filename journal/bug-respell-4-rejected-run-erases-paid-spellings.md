@@ -29,6 +29,7 @@ The message says to take the IDs from the original file, and that the lookup fin
 
 **What remains.** There is one copy. A second run that commits other rows and skips the altered one replaces it: `known_bug_rounded_number_is_found_after_two_runs_that_skip_it`.
 A killed run of a valid file lists only its finished windows, and another valid file under the same name replaces the results.
+Results to which a user has added a column are not read: `known_bug_reformatted_number_is_found_in_results_with_an_added_column`.
 
 **Cost.** A run that omits rows copies and syncs the results, and the next check reads both files; not measured.
 

@@ -405,6 +405,19 @@ fn known_bug_reformatted_number_is_found_without_the_earlier_results() {
 
 /// respell-4.
 #[test]
+#[should_panic(expected = "the check missed the paid spelling")]
+fn known_bug_reformatted_number_is_found_in_results_with_an_added_column() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(2, 0)]);
+    import_equal_payments(&cluster, "+49", "");
+    let results = cluster.read_file("p.csv.results.csv");
+    cluster.write_file("p.csv.results.csv", results.replace('\n', ",remark\n"));
+    let text = import_equal_payments(&cluster, "49", "");
+    assert!(text.contains("was already paid"), "the check missed the paid spelling");
+}
+
+/// respell-4.
+#[test]
 #[should_panic(expected = "expected 2 payments, got 3")]
 fn known_bug_rounded_number_is_found_after_two_runs_that_skip_it() {
     let files = ["a 1234567890123456789", "a 1.2E+18", "a 1.2E+18", "a 1234567890123450000"];
