@@ -344,7 +344,7 @@ Its runs shared a machine with load averages of 90 to 215 on 32 cores.
 | The offline backups, the verified block, truncated bodies and `own-files` | Restored or added assertions. | Stricter. |
 | `test_archived_refund_does_not_fail_other_payments`, the tests of distant rounds and of conflicting updates, `Row`, and two samples of wire protocol 6 | Extracted functions, and new fields. | As strict. No fixture of a released format changed. |
 
-No other expected failure was deleted.
+No other expected failure was deleted. The later commits through `a27a7dba` only add tests, and require longer messages in two tests of the import. They were read, and not run.
 
 ### Repeated runs of the new tests
 
