@@ -192,12 +192,11 @@ def test_commits_resume_after_a_failure_during_a_recovery():
     check_promise(has_resumed, "commits have not resumed 75 s after the failure")
 
 
-@pytest.mark.resources(seconds=90, core_count=2, memory_gib=6)
+@pytest.mark.resources(seconds=75, core_count=2, memory_gib=6)
 def test_commit_rate_recovers_after_repeated_stalls():
-    """A virtual core's speed can halve after the calibration, so a second one follows the run."""
     rate = int(0.7 * measure_capacity(SHARED_CORE))
     cluster = start_load_cluster(SHARED_CORE)
-    bench = Bench(cluster, "--rate", rate, "--duration", "200s")
+    Bench(cluster, "--rate", rate, "--duration", "200s")
     time.sleep(5)
     cluster.kill_nodes(3)
     for node in [1, 2] * 8:
@@ -208,13 +207,9 @@ def test_commit_rate_recovers_after_repeated_stalls():
     cluster.start_nodes(3)
     start_time = time.monotonic()
     commit_rate = cluster.measure_commit_rate(15)
+    check_promise(commit_rate >= 0.7 * rate, f"{commit_rate} of {rate} payments/s after the stalls")
     time.sleep(15)
     check_commit_gap(cluster, start_time)
-    bench.stop_load()
-    cluster.delete_cluster()
-    expected_rate = min(rate, int(0.7 * measure_capacity(SHARED_CORE)))
-    message = f"{commit_rate} of {expected_rate} payments/s after the stalls, with {rate} offered"
-    check_promise(commit_rate >= 0.7 * expected_rate, message)
 
 
 def check_client_latency(check, rate, client_count):

@@ -137,10 +137,11 @@ impl AuditSchedule {
         breaks
     }
 
+    /// A running pass ends the repeats of its request, which a failed audit needs for its repairs.
     fn can_run_pass(&self) -> bool {
         self.pass_served_block < self.served_block
             && self.error.is_none()
-            && self.report.as_ref().is_some_and(|report| report.breaks.is_empty())
+            && self.report.as_ref().is_some_and(|report| report.limit.is_none())
             && self.pass.as_ref().is_none_or(|pass| !pass.is_suspended)
     }
 

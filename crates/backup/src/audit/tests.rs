@@ -466,6 +466,38 @@ fn request_during_a_pass_has_its_audit_at_once_and_then_its_own_pass() {
     assert_eq!((pass.served_block.0, schedule.get_restorable_point().block.0), (259, 0));
 }
 
+/// reread-1
+#[test]
+fn pass_waits_while_a_needed_checkpoint_is_missing() {
+    let (_directory, archive) = create_archive();
+    let point = write_large_chain(&archive, 3);
+    let mut schedule = create_sliced_schedule(archive, &point);
+    let point = RestorePoint { replay_start_block: Some(BlockNumber(2)), ..point };
+    let pass = poll_until(&mut schedule, (&point, 3), |audit, _| audit.served_block.0 == 3);
+    assert!(schedule.find_error().unwrap().contains("no checkpoint from block 2"));
+    assert!(!pass.is_running, "the pass runs, so the command does not repeat its request");
+}
+
+/// reread-2
+#[test]
+#[should_panic(expected = "the audit waits for the read of an old object")]
+fn known_bug_request_has_its_audit_while_the_read_of_an_old_object_hangs() {
+    let (directory, archive) = create_archive();
+    let [early_point, point] = [3, 4].map(|block_count| write_chain(&archive, block_count));
+    let mut schedule = create_sliced_schedule(archive, &early_point);
+    poll_until(&mut schedule, (&early_point, 3), |audit, _| audit.served_block.0 == 3);
+    // The running slice reads object 1, and the next one blocks when it opens this FIFO.
+    let path = get_object_path(directory.path(), 2);
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+    poll_until(&mut schedule, (&early_point, 3), |_, pass| pass.read_link_count == 1);
+    let deadline = Instant::now() + 3 * SLICE_DURATION;
+    poll_until(&mut schedule, (&point, 4), |audit, _| {
+        assert!(Instant::now() < deadline, "the audit waits for the read of an old object");
+        audit.served_block.0 == 4
+    });
+}
+
 /// seals-6
 #[test]
 fn audit_changes_nothing_in_an_outdated_copy() {

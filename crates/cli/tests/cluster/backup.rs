@@ -78,11 +78,15 @@ pub fn restore_cluster(archive: &str, arguments: &str) -> (TestCluster, BlockNum
     (cluster, block)
 }
 
+/// Omits a file that a running node deletes meanwhile, such as a tail or a head.
 pub fn read_files(directory: impl AsRef<Path>) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let read_path = |path: PathBuf| match path.is_dir() {
         true => read_files(path),
-        false => [(path.clone(), fs::read(path).unwrap())].into(),
+        false => match fs::read(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => BTreeMap::new(),
+            result => [(path, result.unwrap())].into(),
+        },
     };
     paths.flat_map(read_path).collect()
 }
