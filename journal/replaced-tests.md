@@ -325,7 +325,7 @@ Its runs shared a machine with load averages of 90 to 215 on 32 cores.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `test_commit_rate_recovers_after_repeated_stalls` (flaky-1) | The 70% apply to the lower of two calibrations. The load, the faults and the gap bound are unchanged. | **Weaker: a fault test's limit changed after it failed.** The test was wrong to trust one calibration, but the second can only lower the bound: to 27% of the offered rate, at the extremes that its author measured. A run at 54% now passes, and that was the reported symptom. It has not failed on a build with known-18. The author's ten runs had niceness -19, which the test does not set. The simulator keeps the exact bound. |
+| `test_commit_rate_recovers_after_repeated_stalls` (flaky-1) | The 70% apply to the lower of two calibrations. The load, the faults and the gap bound are unchanged. | **Weaker: a fault test's limit changed after it failed.** The test was wrong to trust one calibration, but the second can only lower the bound: to 27% of the offered rate, at the extremes that its author measured. A run at 54% now passes, and that was the reported symptom. It has not failed on a build with known-18. The author's ten runs had niceness -19, which the test does not set. The simulator keeps the exact bound. **The change was therefore reverted.** |
 | `tied_node_answers_no_read_*` (weak-12) | Replaces the partition that `82d89e8a` removed from `suspension_survives_a_restart`. | Stricter than 0.5.0, which had no such test, and a planted bug fails it. **Weaker than the original,** which required that no replica serves and that all are disputed. It reads only from the second block after the watermark, and checks no write. |
 | The simulator's count of duplicate IDs (sweep-13) | Ignores a process that has run with an injected miscomputation. | **Weaker** by that process's whole life, also before and after the injection. The check was wrong, because that process's blocks are wrong by construction. Every other count and the history checker remain. |
 

@@ -2,12 +2,12 @@
 
 The rows are those that a model listed at `14d9c165`. [replaced-tests](replaced-tests.md) has the original changes.
 A model that wrote none of those changes checked them, and restored what it could. The verdicts are model-labelled.
-It wrote the replacements and new tests below, which nobody else has checked yet.
+It wrote the replacements and new tests below, which [another model has checked](replaced-tests.md#after-069100bb).
 The runs shared a machine with a load average of 80 to 575 on 32 cores. "Read" means that nothing was run.
 
 | Row | State now | Evidence |
 | --- | --- | --- |
-| flaky-1, the rate after repeated stalls | **Replaced.** Same load, faults and gap bound. The 70% now apply to the lower of two calibrations, before and after the run. That is the original bound on a core of constant speed, and lower by the calibration's noise. | 10 of 10 runs pass, with niceness -19. Two would have failed the former bound, at 54% and 69%. It was not run against known-18, because the harness cannot start 0.3.0. See [below](#the-cause-of-flaky-1). |
+| flaky-1, the rate after repeated stalls | **Remains, with its original bound.** `6a6c702e` applied the 70% to the lower of two calibrations, before and after the run. [Its check](replaced-tests.md#after-069100bb) found that weaker, so it was reverted. | The replacement passed 10 of 10 runs, with niceness -19. Two would have failed the former bound, at 54% and 69%. It was not run against known-18, because the harness cannot start 0.3.0. See [below](#the-cause-of-flaky-1). |
 | flaky-2, `national` | Cause fixed in [flaky-2](bug-flaky-2-national-test-needs-a-lucky-seed.md). As strict: no assertion changed. | Read |
 | flaky-3, strict verdicts that depend on timing | **Partly remains.** sweep-6, sweep-7 and leads-5 are no longer expected failures. A simulation's verdict changes only with the code. The expected failures of known-19 and memory-1 still use real time. | Read |
 | flaky-4, known-16 | Its expected failure is a simulation. As strict. | Read |
@@ -48,7 +48,7 @@ The failing runs had a high calibration, or lost part of their core to other pro
 
 A timed Python loop on the same core was tried as a measure of its speed, and not committed. It did not predict the capacity: at equal loop speeds, the nodes committed 762,000 and 1,069,000 payments per CPU second.
 
-The test can still fail if the core is slow only between the calibrations. The run at 57% also had a gap of 3.6 s, beside other programs on both of its cores. The simulator's `commit_rate_recovers_after_repeated_stalls` has the exact bound, over 40 seeds.
+So the test can fail if its core becomes slower after the calibration. The run at 57% also had a gap of 3.6 s, beside other programs on both of its cores. The simulator's `commit_rate_recovers_after_repeated_stalls` has the exact bound, over 40 seeds.
 
 ## Pinned seeds
 
