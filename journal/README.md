@@ -131,6 +131,9 @@ Figures are those of the commit that recorded them. [The docs](../README.md#docu
 | | [restored-tests](restored-tests.md) | Which weakened tests are back, and which later changes were justified? |
 | | [failing-tests](failing-tests.md) | Why did seven system tests give varying verdicts? |
 | | [replaced-tests](replaced-tests.md) | Are the replaced tests as strict? |
+| | [weakened-tests](weakened-tests.md) | What became of the intermittent and weakened tests of 0.5.0? |
+| | [release-check](release-check.md) | What was checked before the release of 0.6.0, and what was not? |
+| | [full-size-with-archive](full-size-with-archive.md) | Do twenty machines with an archive stay verified through power losses and a restore? |
 | | [suspected-bugs](suspected-bugs.md) | What became of the suspicions that nobody had reproduced? |
 | | [stated-limits](stated-limits.md) | Which stated limits break a promise? |
 | | [reproduction-runs](reproduction-runs.md) | Which of the testers' scripts still fail? |
@@ -146,8 +149,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 ### Open
 
 [capacity-5](bug-capacity-5-multi-leg-refunds-delay-other-tokens.md),
-[leases-1](bug-leases-1-restore-reuses-blocks-of-a-second-generation.md),
-[leases-4](bug-leases-4-expired-admin-declares-a-loss.md),
+[connect-4](bug-connect-4-clickhouse-corrupt-marks-give-wrong-balances.md),
+[ended-1](bug-ended-1-declaration-beside-a-crash-halts.md),
+[lead-7](bug-lead-7-interrupted-replay-of-0.3.0-keeps-lifted-limits.md),
 [listed-1](bug-listed-1-wrong-search-pays-twice.md),
 [listed-2](bug-listed-2-lost-object-of-deleted-blocks.md),
 [listed-5](bug-listed-5-old-disks-without-a-newer-archive.md),
@@ -160,10 +164,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [listed-26](bug-listed-26-return-of-a-region-exceeds-the-latency.md),
 [onset-2](bug-onset-2-saturated-links-cost-the-leader.md),
 [remainders of 0.5.0](bug-remainders-of-0.5.0.md),
+[reread-2](bug-reread-2-hung-read-delays-the-seal.md),
 [resends-1](bug-resends-1-resends-after-repeated-stalls.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
 [scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
-[sweep-12](bug-sweep-12-snapshot-loop-beside-a-dead-sibling.md),
 [tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md).
 
 ### Partly fixed
@@ -171,9 +175,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [capacity-1](bug-capacity-1-gateway-overload-collapses.md),
 [capacity-2](bug-capacity-2-slow-nodes-lower-admission.md),
 [clients-12](bug-clients-12-revoked-token-pays-minutes-later.md),
+[connect-1](bug-connect-1-reformatted-row-pays-again.md),
 [digests-4](bug-digests-4-reads-wait-for-slow-needed-executor.md),
 [faults-1](bug-faults-1-first-large-block-faults-in-its-buffers.md),
-[heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
 [history-1, checkpoint drops deferred](bug-history-1-checkpoint-drops-deferred-actors.md),
 [independent-1](bug-independent-1-copy-breaks-tie-after-upgrade.md),
 [independent-2](bug-independent-2-foreign-history-pays-twice.md),
@@ -186,6 +190,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-21](bug-known-21-second-voter-crash-halts.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
+[leases-1](bug-leases-1-restore-reuses-blocks-of-a-second-generation.md),
+[leases-4](bug-leases-4-expired-admin-declares-a-loss.md),
 [libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
 [listed-3](bug-listed-3-cluster-without-its-archive-ignores-seal.md),
 [listed-4](bug-listed-4-restore-from-a-copy-fences-nothing.md),
@@ -196,6 +202,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-5](bug-readers-5-unconfirmed-import.md),
 [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
+[respell-3](bug-respell-3-payroll-stops-in-october.md),
+[respell-4](bug-respell-4-rejected-run-erases-paid-spellings.md),
+[respell-5](bug-respell-5-advice-leads-to-another-namespace.md),
 [rules-9](bug-rules-9-removed-limit-keeps-usage.md),
 [runbooks-1](bug-runbooks-1-edited-settlement-row.md),
 [runner-1](bug-runner-1-follower-lowers-admission-limit.md),
@@ -214,7 +223,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [storage-3](bug-storage-3-forged-trailer-pays-twice.md),
 [sweep-4](bug-sweep-4-slow-leader-beside-a-follower.md),
 [sweep-6](bug-sweep-6-latency-recovers-late.md),
-[upgrades-2](bug-upgrades-2-empty-node-copies-history-without-actors.md),
 [upgrades-3](bug-upgrades-3-imported-old-refund-is-paid-again.md),
 [versions-1](bug-versions-1-forged-prefix-halts-upgrade.md),
 [waits-1](bug-waits-1-archived-refund-holds-the-slice-lock.md),
@@ -301,6 +309,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [clocks-11](bug-clocks-11-new-window-moves-block-time-ahead.md),
 [clocks-12](bug-clocks-12-halts-accumulate-block-time-lag.md),
 [clocks-13](bug-clocks-13-indexer-stalls-after-failed-writeback.md),
+[connect-2](bug-connect-2-python-commits-long-key.md),
+[connect-3](bug-connect-3-cancelled-retry-task.md),
+[connect-5](bug-connect-5-go-tries-each-silent-connection.md),
+[connect-6](bug-connect-6-no-failover-after-unknown-results.md),
+[connect-7](bug-connect-7-namespace-misses-settlement-log.md),
 [connectors-1](bug-connectors-1-sqlite-snapshot-stale-wal.md),
 [connectors-2](bug-connectors-2-import-rerun-pays-refused-row.md),
 [connectors-3](bug-connectors-3-import-partial-with-low-role.md),
@@ -346,6 +359,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [files-4](bug-files-4-corrupt-retries-stall-other-callers.md),
 [files-5](bug-files-5-transient-eio-overwrites-id-list.md),
 [files-6](bug-files-6-failed-lchown-fails-archive-write.md),
+[final-1](bug-final-1-denied-settlement-of-own-capture-is-not-found.md),
 [flaky-2](bug-flaky-2-national-test-needs-a-lucky-seed.md),
 [forgery-1](bug-forgery-1-new-loss-declaration-is-ignored.md),
 [forgery-2](bug-forgery-2-forged-index-trailer-pays-twice.md),
@@ -359,6 +373,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [frames-4](bug-frames-4-feed-pages-block-a-gateway-thread.md),
 [halts-1](bug-halts-1-import-reattaches-diverged-segments.md),
 [heads-1](bug-heads-1-leader-change-halts-ledger-in-archive-outage.md),
+[heads-2](bug-heads-2-unreadable-identity-skips-actor-migration.md),
 [heads-3](bug-heads-3-read-error-deletes-only-id-index.md),
 [heads-4](bug-heads-4-backup-needs-overwrite-permission.md),
 [heads-5](bug-heads-5-verify-passes-below-reported-block.md),
@@ -506,12 +521,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [recovery-1](bug-recovery-1-read-error-at-start-discards-history.md),
 [recovery-2](bug-recovery-2-expiring-hold-causes-empty-cuts.md),
 [recovery-3](bug-recovery-3-unread-log-segment-is-deleted.md),
-[relays-1](bug-relays-1-second-relay-misses-the-cut.md),
 [relays-1](bug-relays-1-long-polls-lock-out-all-payments.md),
+[relays-1](bug-relays-1-second-relay-misses-the-cut.md),
 [relays-2](bug-relays-2-slow-reader-blocks-all-lookups.md),
 [relays-3](bug-relays-3-asset-list-delays-all-payments.md),
 [relays-4](bug-relays-4-sliced-batches-collapse-under-library-timeouts.md),
 [relays-5](bug-relays-5-cancelled-lookups-exceed-the-memory-budget.md),
+[release-1](bug-release-1-copy-with-vacant-seat-replaces-ledger.md),
+[release-2](bug-release-2-upgrade-step-waits-for-stopped-indexer.md),
 [replays-1](bug-replays-1-replayed-suspension-has-no-period.md),
 [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md),
 [replays-3](bug-replays-3-advised-repeat-cannot-unlock.md),
@@ -540,6 +557,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [reports-29](bug-reports-29-openapi-permits-empty-lookup-id.md),
 [reports-30](bug-reports-30-failed-retire-cannot-be-repeated.md),
 [reports-31](bug-reports-31-long-url-closes-http2-connection.md),
+[reread-1](bug-reread-1-pass-delays-checkpoint-replacement.md),
+[respell-1](bug-respell-1-forged-records-block-old-refund.md),
+[respell-2](bug-respell-2-foreign-record-listed-as-settlement.md),
 [restores-1](bug-restores-1-partly-replayed-ledger-reverses-freeze.md),
 [restores-2](bug-restores-2-abandoned-restore-makes-lost-rows-discarded.md),
 [restores-3](bug-restores-3-old-init-restores-without-lock.md),
@@ -628,6 +648,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [sweep-9](bug-sweep-9-joining-node-keeps-foreign-entries.md),
 [sweep-10](bug-sweep-10-audit-query-exceeds-the-key-limit.md),
 [sweep-11](bug-sweep-11-checker-omits-states-between-updates.md),
+[sweep-12](bug-sweep-12-snapshot-loop-beside-a-dead-sibling.md),
+[sweep-13](bug-sweep-13-false-alarm-of-a-miscomputing-node.md),
+[sweep-14](bug-sweep-14-halted-replica-drops-fetched-entries.md),
+[sweep-15](bug-sweep-15-checkpoint-check-of-a-miscomputed-block.md),
 [tails-1](bug-tails-1-forged-directory-extends-a-filter.md),
 [tally-1](bug-tally-1-python-raises-on-reset-connection.md),
 [tally-2](bug-tally-2-invalid-capture-commits-later.md),
@@ -653,6 +677,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [upgrade-1](bug-upgrade-1-old-gateway-refuses-identical-refund-retry.md),
 [upgrade-2](bug-upgrade-2-mixed-versions-defer-recovery-to-each-other.md),
 [upgrades-1](bug-upgrades-1-halted-ledger-with-two-senders.md),
+[upgrades-2](bug-upgrades-2-empty-node-copies-history-without-actors.md),
 [upkeep-1](bug-upkeep-1-slow-s3-stalls-the-backup.md),
 [voters-1](bug-voters-1-full-disks-fence-running-majority.md),
 [voters-2](bug-voters-2-handover-goes-to-stale-leader.md),

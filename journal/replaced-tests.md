@@ -355,3 +355,10 @@ No other expected failure was deleted. The later commits through `a27a7dba` only
 | Those of sweep-6, capacity-2 and the verification's age | One run each. They are simulations, so only a change of the code changes their verdicts. |
 | `test_backup_and_seal_find_silent_corruption_of_old_history` | Passed 5 of 5 runs, in 56 to 69 s of its 330. It failed 3 of 3 with `069100bb`: twice at `backup create`, and once only at `backup seal`. |
 | The tests of frames-1 and onset-1, the mass expiry and the wallet's history | Passed 3 of 3 runs, together on two cores |
+
+### Later changes
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's comparison of a state with its checkpoint (sweep-15) | Skips a process that has run with an injected miscomputation. | Unchecked |
+| `read_files` of the cluster tests | Omits a file that is deleted between the listing and its read. A tail's deletion had failed `failed_verification_causes_the_repair_of_silent_corruption` once. | Unchecked |

@@ -193,6 +193,11 @@ impl Machine {
         Ok(())
     }
 
+    /// Returns whether the current process has run with a miscomputation.
+    pub fn has_miscomputed(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.has_miscomputed)
+    }
+
     /// Ends the process and its jobs, and keeps the page cache.
     pub fn kill_process(&mut self, environment: &mut Environment) {
         self.drop_process(Probe::Kill, environment);

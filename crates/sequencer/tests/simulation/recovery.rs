@@ -112,6 +112,21 @@ fn launch_with_lost_voter(lost_node: NodeId) -> Cluster {
     cluster
 }
 
+/// ended-1
+#[test]
+#[should_panic(expected = "two running voters cut no block")]
+fn known_bug_false_loss_declaration_beside_a_crash_does_not_halt() {
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 12));
+    let leader = cluster.get_leader();
+    let [crashed_node, declared_node] = [1, 2].map(|offset| NodeId((leader.0 + offset) % 3));
+    cluster.crash_machine(crashed_node);
+    cluster.submit_command(leader, AdminCommand::DeclareNodeLost(declared_node));
+    cluster.run_for(from_secs(20));
+    let block = cluster.checker.get_last_block();
+    cluster.run_for(from_secs(20));
+    assert!(cluster.checker.get_last_block() > block, "two running voters cut no block");
+}
+
 /// newcomer-3
 #[test]
 fn loss_declaration_with_a_quorum_covers_every_later_recovery() {

@@ -227,7 +227,9 @@ impl Cluster {
     fn check_checkpoint_copies(&self) {
         let turn = self.get_time().as_millis() / OBSERVATION_INTERVAL.as_millis();
         let machine = self.machines.iter().nth(turn as usize % self.machines.len().max(1));
+        // Only a verified block gets a checkpoint, and a wrong one need not even be consistent.
         if let Some((id, machine)) = machine
+            && !machine.has_miscomputed()
             && machine.get_status().is_some_and(|it| it.account_count <= MAX_COMPARED_ACCOUNT_COUNT)
             && let Some((shard, field)) =
                 machine.get_node().and_then(Node::find_checkpoint_omission)
