@@ -11,7 +11,7 @@ One record at the end of each range therefore cost N rounds and N²/2 lookups. T
 
 **Fix.** The scan reads the payment first, and `Scan::add_record` decides before a record extends it.
 
-- A record with an actor must be a transfer that debits a payee. Another tenant's records end the scan after one round.
+- A record of a credential with ranges must be a transfer that debits a payee, or [a cancel](bug-copies-1-cancelled-refusals-hide-an-old-refund.md). Another tenant's transfers end the scan after one round.
 - The payee of one leg can still forge such records. So those of a credential with ranges count only at the 1,024 indices after the last other record. The pattern above then ends after 46 rounds.
 
 A credential of `global` without ranges has no bound, as before: it is no tenant, and can debit every account.

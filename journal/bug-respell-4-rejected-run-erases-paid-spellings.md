@@ -1,6 +1,6 @@
 # respell-4: A rejected import erases the paid spellings, so a rounded ID pays again
 
-Status: fixed for runs that submit nothing; open after a second run that skips the row
+Status: fixed, except for edited results and an unwritable directory
 
 **Found by** the tester `respell`, a model, in the fix of [connect-1](bug-connect-1-reformatted-row-pays-again.md). **Promise:** I3.
 
@@ -27,7 +27,7 @@ The message says to take the IDs from the original file, and that the lookup fin
 | The new results also list the earlier IDs | The file has one row per input row. |
 | A log of every ID | It grows without bound, and each old ID could cause the stop of [respell-3](bug-respell-3-payroll-stops-in-october.md). |
 
-**What remains.** There is one copy. A second run that commits other rows and skips the altered one replaces it: `known_bug_rounded_number_is_found_after_two_runs_that_skip_it`.
+**What remains.** A later run replaced the copy, until [copies-2](bug-copies-2-later-run-replaces-the-paid-spellings.md) made it append. An unwritable directory gets no copy.
 A killed run of a valid file lists only its finished windows, and another valid file under the same name replaces the results.
 Results to which a user has added a column are not read: `known_bug_reformatted_number_is_found_in_results_with_an_added_column`.
 

@@ -358,7 +358,9 @@ No other expected failure was deleted. The later commits through `a27a7dba` only
 
 ### Later changes
 
+Another model read these, and did not run them.
+
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The simulator's comparison of a state with its checkpoint (sweep-15) | Skips a process that has run with an injected miscomputation. | Unchecked |
-| `read_files` of the cluster tests | Omits a file that is deleted between the listing and its read. A tail's deletion had failed `failed_verification_causes_the_repair_of_silent_corruption` once. | Unchecked |
+| The simulator's comparison of a state with its checkpoint (sweep-15) | Skips a process that has run with an injected miscomputation. | The former check was wrong. **Slightly weaker:** it skips all shards of that process until it restarts. |
+| `read_files` of the cluster tests | Omits a file that is deleted between the listing and its read. A tail's deletion had failed `failed_verification_causes_the_repair_of_silent_corruption` once. | As strict. The former helper was wrong beside running nodes. |

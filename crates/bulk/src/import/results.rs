@@ -1,17 +1,19 @@
 //! The results file: one row for each input row, in input order.
 //!
 //! The next run's check needs the IDs that were submitted. So a run that is known to omit rows, whose
-//! `id` may have been altered, keeps a copy of the results that it replaces.
+//! `id` may have been altered, adds the results that it replaces to a copy.
 
 use std::borrow::Cow;
 use std::fs::{OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, BufRead, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use mergeledger_client::SubmitResult;
 use mergeledger_schema::{Decimal, response::ResultResponse};
 use mergeledger_types::Refusal;
 use serde::Serialize;
+use serde_json::json;
 use tokio::{fs::File, io::AsyncWriteExt, task::spawn_blocking};
 
 use super::planner::Prediction;
@@ -208,15 +210,32 @@ fn has_submitted_row(path: &Path) -> bool {
 fn copy_results(path: &Path) -> Result<(), BulkError> {
     use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
     let copy_path = derive_copy_path(path);
-    // Another user may own the earlier copy.
-    _ = std::fs::remove_file(&copy_path);
-    match std::fs::copy(path, &copy_path).and_then(|_| std::fs::File::open(&copy_path)?.sync_all())
-    {
-        Err(error) if !matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
-            Err(convert_error(&copy_path, error))
-        }
-        _ => Ok(()),
+    let mode = path.metadata().map_err(|error| convert_error(path, error))?.mode();
+    let copy = OpenOptions::new().read(true).append(true).create(true).mode(mode).open(&copy_path);
+    let result = match copy {
+        Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(()),
+        copy => copy.and_then(|copy| append_rows(path, &copy)),
+    };
+    result.map_err(|error| convert_error(&copy_path, error))
+}
+
+/// Adds the results at `path` to `copy` as JSON Lines. They may omit rows that `copy` has.
+fn append_rows(path: &Path, copy: &std::fs::File) -> io::Result<()> {
+    // A killed run can leave an incomplete last row, at which a reader would stop.
+    let (mut lines, mut line, mut byte_count) = (io::BufReader::new(copy), Vec::new(), 0);
+    while lines.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+        byte_count += line.drain(..).len() as u64;
     }
+    copy.set_len(byte_count)?;
+    let mut reader = open_results(path).ok_or_else(|| io::Error::other("no results to copy"))?;
+    let mut writer = io::BufWriter::new(copy);
+    while let Ok(Some(row)) = reader.read_row() {
+        let [line, block] = [1, 2].map(|index| row.parse_integer::<u64>(index).ok().flatten());
+        let (id, status) = (row.get_text(0).unwrap_or_default(), row.get_text(3));
+        writeln!(writer, "{}", json!({"line": line, "id": id, "status": status, "block": block}))?;
+    }
+    writer.flush()?;
+    copy.sync_all()
 }
 
 fn convert_error(path: &Path, error: io::Error) -> BulkError {

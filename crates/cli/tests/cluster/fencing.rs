@@ -290,6 +290,8 @@ fn seal_under_load_and_a_restore_into_other_shards_lose_nothing() {
     outcomes.extend(origin.read_recorded_outcomes());
     let sealed_block = parse_block(&crate::harness::parse_output(seal.wait_for_output())["block"]);
     assert_eq!(parse_block(&origin.run_json("backup seal")["block"]), sealed_block);
+    let text = origin.run_text("backup seal", 0);
+    assert!(text.contains("has not checked"), "{text}");
     assert_ledger_has_ended(&origin, &format!("sealed at block {sealed_block}"));
 
     let arguments = format!("--nodes 1 --shards 3 --restore-from {}", get_archive_path(&origin));

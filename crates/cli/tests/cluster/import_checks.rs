@@ -416,13 +416,31 @@ fn known_bug_reformatted_number_is_found_in_results_with_an_added_column() {
     assert!(text.contains("was already paid"), "the check missed the paid spelling");
 }
 
-/// respell-4.
+/// respell-4 and copies-2.
 #[test]
-#[should_panic(expected = "expected 2 payments, got 3")]
-fn known_bug_rounded_number_is_found_after_two_runs_that_skip_it() {
+fn rounded_number_is_found_after_two_runs_that_skip_it() {
     let files = ["a 1234567890123456789", "a 1.2E+18", "a 1.2E+18", "a 1234567890123450000"];
     let count = count_payments_of_files(&files, "--skip-invalid");
     assert!(count == 2, "expected 2 payments, got {count}");
+}
+
+/// copies-2 and copies-3. A kill can end the copy within a row.
+#[test]
+fn run_that_omits_rows_extends_an_existing_copy() {
+    let cluster = start_cluster();
+    cluster.import_accounts([(2, 0)]);
+    import_equal_payments(&cluster, "a 1234567890123456789", "");
+    import_equal_payments(&cluster, "a 1.2E+18 2234567890123456789", "--skip-invalid");
+    let path = cluster.get_directory().join("p.csv.results.csv.last-submitted");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.extend(br#"{"line":2,"i"#);
+    std::fs::write(path, bytes).unwrap();
+    import_equal_payments(&cluster, "a 1.2E+18 2.2E+18", "");
+    for id in ["1234567890123450000", "2234567890123450000"] {
+        let text = import_equal_payments(&cluster, id, "");
+        assert!(text.contains("check whether the payment"), "{text}");
+    }
+    assert_eq!(cluster.export_balances()[&2], 30);
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use futures_util::future::try_join;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
-    AccountId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState, PaymentId,
-    PaymentSettlements, Scope, Settlement, SettlementAction, StoredOperation,
+    AccountId, ActorId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState,
+    PaymentId, PaymentSettlements, Scope, Settlement, SettlementAction, StoredOperation,
 };
 
 use super::encoding::{SettlementRecord, derive_settlement_id, hash_key};
@@ -198,10 +198,11 @@ impl LegacyChain {
             .filter(|record| record.debits_payees(legs))
     }
 
-    /// Ignores a transfer that debits no payee of the payment.
+    /// Ignores a transfer or an imported record, unless it is a transfer from a payee of the payment.
     fn add_settlement(&mut self, index: u32, stored: StoredOperation) {
         let is_transfer = matches!(stored.operation.body, Body::Transfer { .. });
-        if is_transfer && !is_transfer_from_payee(&stored, &self.payment) {
+        let is_imported = stored.actor != ActorId::NONE;
+        if (is_transfer || is_imported) && !is_transfer_from_payee(&stored, &self.payment) {
             return;
         }
         if let Some(record) = self.decode_own_settlement(&stored).filter(|it| it.has_key_hash()) {
@@ -226,16 +227,17 @@ impl Scan {
         Self { payment, records: BTreeMap::new(), ranged_end_index, is_finished: false }
     }
 
-    /// Keeps `stored` if it counts. Each kept record extends the scan, so this must reject forgeries.
+    /// Keeps `stored` if it may count, or may be the cancel of a lost refusal. Each kept record extends
+    /// the scan, so this must bound the forgeries of a credential with ranges.
     ///
     /// Release 0.5.0 counted a lost settlement that was imported after a restore, and replayed its key.
     /// A record only affects the legs whose payees it debits. It was stored, so its credential could
     /// empty those accounts, and gains nothing from a forgery.
     fn add_record(&mut self, index: u32, stored: StoredOperation, import_scope: Option<&Scope>) {
         let has_ranges = import_scope.is_some_and(Scope::has_ranges);
-        if import_scope.is_some() && !is_transfer_from_payee(&stored, &self.payment)
-            || has_ranges && index >= self.ranged_end_index
-        {
+        let is_plausible = matches!(stored.operation.body, Body::Cancel)
+            || is_transfer_from_payee(&stored, &self.payment);
+        if has_ranges && !(is_plausible && index < self.ranged_end_index) {
             return;
         }
         if !has_ranges {

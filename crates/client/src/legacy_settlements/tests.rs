@@ -375,6 +375,18 @@ fn imported_record_is_listed_only_if_it_is_a_transfer() {
     }
 }
 
+/// copies-1.
+#[test]
+fn imported_refund_counts_after_cancelled_refusals() {
+    for scope in [create_ranged_scope(HOLDS), Scope::from(Role::Pay)] {
+        let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+        history.import_records(scope.clone(), 0..20, &Body::Cancel);
+        history.import_records(scope, 20..21, &create_transfer_body(HOLDS));
+        assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), 99)]);
+        assert_eq!(history.read_list(PAYMENT).settlements.len(), 1);
+    }
+}
+
 #[test]
 fn settlement_counts_only_if_an_earlier_release_accepted_it() {
     for (block, actor, is_legacy) in [(9, 0, true), (13, 0, true), (10, 1, false), (100, 0, false)]

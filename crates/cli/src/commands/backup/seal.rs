@@ -25,13 +25,18 @@ pub async fn seal_ledger(options: &GlobalOptions, reread: RereadOption) -> anyho
     let lineage = statuses.iter().find_map(|status| status.sequencer.lineage);
     let lineage = lineage.context("the cluster has no ledger")?;
     let spinner = create_progress_bar("sealing the ledger", None);
-    let result = run_remaining_steps(&client, find_ledger_state(&statuses), reread).await;
+    let state = find_ledger_state(&statuses);
+    let result = run_remaining_steps(&client, state, reread).await;
     spinner.finish_and_clear();
     let block = result?;
     let value = json!({"block": block, "lineage": lineage, "archive": url});
+    let finding = match state.find_end() {
+        Some(_) => format!("this run has not checked {url}, so run `mergeledger backup verify`"),
+        None => format!("{url} has all of its outcomes"),
+    };
     let text = format!(
-        "Lineage {lineage} is sealed at block {block}, and {url} has all of its outcomes. Stop this \
-         cluster, and restore that archive."
+        "Lineage {lineage} is sealed at block {block}, and {finding}. Stop this cluster, restore that \
+         archive, and keep the data directories until that has succeeded."
     );
     print_result(options, &value, text)
 }
