@@ -52,7 +52,7 @@ Its adapter needed one change, because `SettlementListResponse::read_settlements
 
 ## The fixes of wrong answers and lockouts
 
-[The figures of `c82b373d`](../docs/performance.md#one-machine) replaced these of `d72a111d`, from a faster VM. Each alternated with 0.5.0.
+[The figures of `c82b373d`](#the-last-fixes-of-060) replaced these of `d72a111d`, from a faster VM. Each alternated with 0.5.0.
 
 | Load | Sustained | Write p99, ms | Balance read p99, ms | CPU-s/M | 0.5.0: sustained | CPU-s/M |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -64,3 +64,43 @@ Its adapter needed one change, because `SettlementListResponse::read_settlements
 
 Relative to 0.5.0, the nodes' median CPU time went from 0.83 to 0.83 for `national`, from 0.72 to 0.66 with gateways, from 1.11 to 1.03 for `peak`, and from 1.03 to 0.96 for `contended`.
 So no cost shows. The two commits were not compared directly, and a few percent are not excluded. No load has imports, libraries or colliding IDs, whose paths changed most.
+
+## The last fixes of 0.6.0
+
+[The figures of `b4b414db`](../docs/performance.md#one-machine) replaced these of `c82b373d`, from another VM, which waited for its host for 0.3 to 1.2% of its CPU time. Each alternated with 0.5.0.
+
+| Load | Sustained | Write p99, ms | Balance read p99, ms | CPU-s/M | 0.5.0: sustained | CPU-s/M |
+| --- | --- | --- | --- | --- | --- | --- |
+| `national`, 750k/s | 3 of 3 | 475, 293, 293 | 62, 63, 63 | 13.8, 13.7, 13.4 | 1 of 3 | 16.6, 16.5, 16.3 |
+| `national`, 300k/s, half over HTTP | 3 of 3 | 283, 285, 287 | 62, 66, 67 | 17.8, 17.6, 18.2 | 0 of 3 | 27.8, 26.9, 26.7 |
+| Its two gateways | | | | 14.6, 14.2, 14.6 | | 95.8, 91.1, 88.5 |
+| `peak`, 1.5M/s, one core per node | 3 of 3 | 379, 324, 426 | | 1.61, 1.36, 1.66 | 3 of 3 | 1.56, 1.61, 1.44 |
+| `contended`, 500k/s, one core per node | 3 of 3 | 328, 332, 328 | | 4.35, 4.54, 4.09 | 3 of 3 | 4.54, 4.93, 4.35 |
+
+| Load | Median CPU time relative to 0.5.0: `d72a111d` | `c82b373d` | `b4b414db` | Stolen CPU time, %: `b4b414db` | 0.5.0 beside it |
+| --- | --- | --- | --- | --- | --- |
+| `national`, 750k/s | 0.83 | 0.83 | 0.89 | 2.2, 0.3, 0.4 | 0.0, 0.0, 0.0 |
+| `national`, 300k/s, half over HTTP | 0.72 | 0.66 | 0.74 | 1.8, 0.1, 0.3 | 6.9, 0.3, 1.5 |
+| Its two gateways | 0.17 | 0.16 | 0.16 | | |
+| `peak` | 1.11 | 1.03 | 1.01 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| `contended` | 1.03 | 0.96 | 0.97 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+
+Stolen time is from `/proc/stat`, over a whole run with its account creation and verification.
+
+`peak`, `contended` and the gateways show no cost. The nodes' ratio for `national` rose by 7%, and by 12% with gateways, where it had already varied by 9% between the two earlier VMs.
+At 750k/s, each pair of runs had a higher ratio (0.89 to 0.92) than any earlier pair (0.77 to 0.86), but the host also took more from `b4b414db` than from 0.5.0 in each.
+Its own CPU times are no higher than those of `c82b373d` by the medians, on a VM where 0.5.0 was 13 to 15% cheaper. So a cost of about 7% in `national` is possible, and not established: the two commits were not compared directly.
+
+The first run at 750k/s was not sustained: its write p99 was 1.9 s, and its longest commit gap 744 ms. The nodes wrote 300 MB/s, against 477 and 478 in the others. The cause was not traced.
+No load has an archive, imports, revocations or old payments, so these runs measure none of the following costs, except clients-12's pass as part of the total.
+
+| Fix | Cost in speed or availability |
+| --- | --- |
+| [known-6](bug-known-6-audit-misses-silent-corruption.md) | `backup create` and `backup seal` take time in proportion to the archive, at up to 24 MiB/s per core of the leader, for up to two passes. The leader reads everything also with `--skip-old-history`. |
+| [leases-1](bug-leases-1-restore-reuses-blocks-of-a-second-generation.md) | None is stated. A restore with `--abandon-cluster` skips up to 4 billion block numbers, which can then exceed 32 bits. |
+| [leases-4](bug-leases-4-expired-admin-declares-a-loss.md) | One field per probe response. A valid certificate cannot declare a loss while one of two running voters has a clock beyond its expiry. |
+| [clients-12](bug-clients-12-revoked-token-pays-minutes-later.md) | One pass over each block's actors; not measured alone. An operation in flight at a revocation or an expiry is unknown and not executed. Payments can wait while a fetch of the tokens takes over 0.5 s. |
+| [release-1](bug-release-1-copy-with-vacant-seat-replaces-ledger.md) | The operator must repeat `node declare-lost` if one of the two remaining voters returns to a disk from before the declaration, or both crash before the second has stored the recovered log. |
+| [connect-1](bug-connect-1-reformatted-row-pays-again.md) | An import stops at equal payments whose IDs are spellings of each other, also if a counter of over 15 digits reaches the number to which an earlier one rounds. Its index is larger; not measured. |
+| [respell-1](bug-respell-1-forged-records-block-old-refund.md) | One more round trip for a settlement or list of an old payment. |
+| [respell-4](bug-respell-4-rejected-run-erases-paid-spellings.md) | An import that omits rows copies and syncs the results, and the next check reads both files; not measured. |
