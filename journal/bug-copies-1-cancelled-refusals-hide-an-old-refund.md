@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The scan dropped every imported record but a payee's transfer, so the four indices looked unused, and ended it.
 
-**Fix.** Extending the scan and being listed are separate. Every record of a `global` credential without ranges extends it, and so does a cancel with ranges, within the bound of 1,024 indices. Only a payee's transfer is listed or counted.
+**Fix.** Extending the scan and being listed are separate. Every record of a `global` credential extends it, a tenant's [within 1,024 indices](bug-last-4-token-without-transfers-blocks-old-refund.md). Only a payee's transfer is listed or counted.
 
 **Cost.** Any tenant's cancels in 0.5.0 can again lengthen a scan, but only within that bound.
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** `fs::copy` truncated the other user's file, and then failed to change its mode. That error was tolerated as an unwritable directory.
 
-**Fix.** [The append](bug-copies-2-later-run-replaces-the-paid-spellings.md) changes no mode and keeps every row. Only a failure to open the file is tolerated.
+**Fix.** [The append](bug-copies-2-later-run-replaces-the-paid-spellings.md) changes no mode and keeps every row. Only a failure to [create](bug-last-1-unwritable-copy-is-skipped.md) the file is tolerated.
 
 **Test.** `run_that_omits_rows_extends_an_existing_copy` covers the append. Two users need root, so only the tester's script has that trigger.

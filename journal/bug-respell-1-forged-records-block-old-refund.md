@@ -11,10 +11,10 @@ One record at the end of each range therefore cost N rounds and N²/2 lookups. T
 
 **Fix.** The scan reads the payment first, and `Scan::add_record` decides before a record extends it.
 
-- A record of a credential with ranges must be a transfer that debits a payee, or [a cancel](bug-copies-1-cancelled-refusals-hide-an-old-refund.md). Another tenant's transfers end the scan after one round.
+- At first, a record with an actor had to be a transfer that debits a payee. That hid honest imports, so [copies-1](bug-copies-1-cancelled-refusals-hide-an-old-refund.md) and [last-4](bug-last-4-token-without-transfers-blocks-old-refund.md) removed this rule.
 - The payee of one leg can still forge such records. So those of a credential with ranges count only at the 1,024 indices after the last other record. The pattern above then ends after 46 rounds.
 
-A credential of `global` without ranges has no bound, as before: it is no tenant, and can debit every account.
+A credential of `global` with transfers and without ranges has no bound, as before: it is no tenant, and can debit every account.
 
 | Option | Result |
 | --- | --- |
@@ -29,7 +29,7 @@ What remains of upgrades-3 needs a restore, a credential with ranges, and about 
 
 **Cost.** That remainder, and one more round trip for a settlement or list of an old payment, because the first range is no longer read beside the payment.
 
-**Tests.** `transfers_of_another_tenant_do_not_extend_a_scan`, `transfers_of_one_payee_extend_a_scan_by_a_bounded_range` and `import_is_bounded_only_with_ranges_and_from_the_last_old_settlement` failed without the fix.
+**Tests.** `transfers_of_another_tenant_*`, `transfers_of_one_payee_extend_a_scan_by_a_bounded_range` and `import_is_bounded_only_with_ranges_and_from_the_last_old_settlement` failed without the fix.
 
 On processes, with 30,000 records, one run each on a busy machine:
 

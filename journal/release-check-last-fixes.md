@@ -32,3 +32,34 @@ The release binary had 84ab88be, 4899405e and edd8575b. Everything ran as separa
 | `read_files` | The old helper was wrong beside running nodes, which delete tails. As strict: only `NotFound` at the read is ignored, and a deleted file still makes two listings differ. |
 
 **Not tried:** a recorded load run with node faults; imports into 0.5.0 by credentials with ranges; file systems without `chmod`; power loss after the copy, whose directory is not synced; a check that reads the results while another run replaces them; a leader change while the pass is paused.
+
+## Record of the tester `last`, a model
+
+The release binary had fc8a9ffe. Everything ran as separate processes on four cores. Each case ran once, unless a count is given.
+
+### Finds
+
+fc8a9ffe caused all four: their controls pass, and so does the binary before it.
+
+| ID | Effect | Runs |
+| --- | --- | --- |
+| last-1 | A copy of the results that the user cannot write is skipped silently, so a rounded ID pays again. | 3 of 3 |
+| last-2 | 32 older IDs in the copy displace the last paid one, so a rounded ID pays again. | 4 of 4 |
+| last-3 | An invalid ID of over 64 KiB as JSON ends the read of the copy, so a rounded ID pays again. | 8 of 8 |
+| last-4 | A token without ranges that can only cancel or create accounts blocks the refunds of an old payment. 069100bb does too. | 3 of 3 |
+
+### Without a new find
+
+| Area | What ran | Result |
+| --- | --- | --- |
+| Earlier finds | The scripts of copies-1, copies-2 (also with a dry run), copies-3, respell-1 and respell-2 | They pass. |
+| copies-4 | Its script | The message is corrected. The script still exits with 1, because it only reads exit codes. |
+| The copy | 16 odd invalid IDs, with CSV and JSON Lines as input and as results, before two skipping runs and a rejected one; 9 spellings with both kinds of results | The altered ID stops, except for last-3. |
+| The copy | 12 kills during the append of 40,004 rows, three of them within a row, each followed by three overlapping runs | The rounded ID always stops, and every line of the copy is valid. |
+| The copy | 24 monthly files with `--skip-invalid` and equal amounts | No false stop. |
+| Old settlements | 200 payments of 0.4.0 with random cancels, gaps, refunds, refusals and forgeries in 0.5.0, with and without ranges | All 118 without a forgery kept their remainders and listed transfers; 36 of them differed before fc8a9ffe. So did 74 of 82 with forgeries. |
+| Old settlements | The other 8 | They differ from 0.5.0, and 32 did before fc8a9ffe. In the two that were read, another tenant's holds and transfers occupy the indices before an imported refund, which then does not count. The generator placed them directly; no restore ran. |
+| `backup seal` | A repeat; six overlapping runs; a repeat after a kill, also with an object deleted then | Each message agreed with `backup verify`. |
+| Recorded load with faults | The variants `upgrade-stop` and `restores` of the tester `final`'s harness and checker: 655,400 submissions in 22 episodes | No violation. |
+
+**Not tried:** power loss or a full disk during the append; a copy that grows to gigabytes (22 MB took the check from 0.2 to 0.7 s); old settlements of 0.3.0; a checker of my own for the load runs.

@@ -109,6 +109,18 @@ def test_unwritable_settlement_log_stops_the_import():
     check_promise(amount == 0, f"expected no refund without a log row, got {amount}")
 
 
+def test_unwritable_copy_of_the_results_stops_a_run_that_omits_rows():
+    """last-1"""
+    cluster = start_small_ledger({7: 1000, 8: 0})
+    cluster.client_prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    check_success(import_rows(cluster, ["1234567890123456789,transfer,7,8,1,XTS,,"], 1), "failed")
+    resolve_path("rows.csv.results.csv.last-submitted").touch(0o444)
+    for id in ("1.23457E+18", "1234567890123450000"):
+        import_rows(cluster, [f"{id},transfer,7,8,1,XTS,,"], 1)
+    balance = cluster.fetch_json("/v1/accounts/8")["balance"]
+    check_promise(balance == "1", f"expected one payment of 1, got the balance {balance}")
+
+
 @pytest.mark.known_bug("sheets-4")
 def test_edited_refund_in_a_read_only_directory_is_not_paid_again():
     amount = import_edited_refund(lambda path: path.parent.chmod(0o555))

@@ -44,7 +44,8 @@ impl EarlierSpellings {
     pub fn read_results<R: Record>(options: &ImportOptions) -> Result<Self, BulkError> {
         let mut spellings = Self(SpillMap::new(MAX_RESIDENT_SPELLING_COUNT));
         let paths = if R::HAS_TEXT_IDS { list_earlier_results(options) } else { Vec::new() };
-        for mut reader in paths.iter().filter_map(|path| open_results(path)) {
+        // A copy is older than its results.
+        for mut reader in paths.iter().rev().filter_map(|path| open_results(path)) {
             // A killed run can leave an incomplete last row.
             while let Ok(Some(row)) = reader.read_row() {
                 let id = unescape_formula(row.get_text(0).unwrap_or_default());
@@ -64,13 +65,12 @@ impl EarlierSpellings {
         Ok(spellings)
     }
 
+    /// Keeps the newest `max_count` IDs for `text`.
     fn insert_spelling(&mut self, text: &str, id: &str, max_count: usize) -> Result<(), BulkError> {
         let key = hash_folded_id(text);
         let spellings = self.0.find_value(key)?.unwrap_or_default();
-        if spellings.lines().count() < max_count && spellings.lines().all(|it| it != id) {
-            self.0.insert_value(key, spellings + id + "\n")?;
-        }
-        Ok(())
+        let ids = Vec::from_iter(spellings.lines().filter(|it| *it != id).chain([id]));
+        Ok(self.0.insert_value(key, ids[ids.len().saturating_sub(max_count)..].join("\n"))?)
     }
 
     /// Two numbers that only round to the same value, such as consecutive ones, are not spellings.

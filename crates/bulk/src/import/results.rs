@@ -10,7 +10,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use mergeledger_client::SubmitResult;
-use mergeledger_schema::{Decimal, response::ResultResponse};
+use mergeledger_schema::{Decimal, OperationId, response::ResultResponse, unescape_formula};
 use mergeledger_types::Refusal;
 use serde::Serialize;
 use serde_json::json;
@@ -213,7 +213,12 @@ fn copy_results(path: &Path) -> Result<(), BulkError> {
     let mode = path.metadata().map_err(|error| convert_error(path, error))?.mode();
     let copy = OpenOptions::new().read(true).append(true).create(true).mode(mode).open(&copy_path);
     let result = match copy {
-        Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => Ok(()),
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem)
+                && !copy_path.exists() =>
+        {
+            Ok(())
+        }
         copy => copy.and_then(|copy| append_rows(path, &copy)),
     };
     result.map_err(|error| convert_error(&copy_path, error))
@@ -232,7 +237,14 @@ fn append_rows(path: &Path, copy: &std::fs::File) -> io::Result<()> {
     while let Ok(Some(row)) = reader.read_row() {
         let [line, block] = [1, 2].map(|index| row.parse_integer::<u64>(index).ok().flatten());
         let (id, status) = (row.get_text(0).unwrap_or_default(), row.get_text(3));
-        writeln!(writer, "{}", json!({"line": line, "id": id, "status": status, "block": block}))?;
+        // An invalid ID has paid nothing, and can exceed the length of a line that readers accept.
+        if OperationId::derive_payment_id(&unescape_formula(id)).is_ok() {
+            writeln!(
+                writer,
+                "{}",
+                json!({"line": line, "id": id, "status": status, "block": block})
+            )?;
+        }
     }
     writer.flush()?;
     copy.sync_all()

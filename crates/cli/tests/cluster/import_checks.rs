@@ -404,6 +404,34 @@ fn known_bug_reformatted_number_is_found_without_the_earlier_results() {
 }
 
 /// respell-4.
+/// Pays an ID of 19 digits after a run with `earlier_rows`, and requires a stop at its rounded value.
+fn check_paid_spelling_after_rows(earlier_rows: &str, total: u64) {
+    let cluster = start_cluster();
+    cluster.import_accounts([(2, 0)]);
+    let rows = format!("{earlier_rows}1.2E+18,mint,2,1,XTS\n");
+    cluster.write_file("p.csv", format!("id,kind,to,amount,asset\n{rows}"));
+    cluster.run_command(&format!("import payments p.csv --expected-total {total} --skip-invalid"));
+    assert_eq!(cluster.export_balances()[&2], total as i64);
+    import_equal_payments(&cluster, "1234567890123451234 1.2E+18", "--skip-invalid");
+    import_equal_payments(&cluster, "1.2E+18", "");
+    import_equal_payments(&cluster, "1234567890123450000", "");
+    assert_eq!(cluster.export_balances()[&2], total as i64 + 10);
+}
+
+/// last-2.
+#[test]
+fn newest_paid_spelling_displaces_the_oldest_of_one_rounded_number() {
+    let rows = (10..50).map(|suffix| format!("12345678901234500{suffix},mint,2,1,XTS\n"));
+    check_paid_spelling_after_rows(&String::from_iter(rows), 40);
+}
+
+/// last-3.
+#[test]
+fn oversized_id_hides_no_later_paid_spelling() {
+    let id = "\\".repeat(40_000);
+    check_paid_spelling_after_rows(&format!("a,mint,2,1,XTS\n{id},mint,2,1,XTS\n"), 1);
+}
+
 #[test]
 #[should_panic(expected = "the check missed the paid spelling")]
 fn known_bug_reformatted_number_is_found_in_results_with_an_added_column() {

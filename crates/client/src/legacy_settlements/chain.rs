@@ -10,8 +10,9 @@ use std::sync::Arc;
 use futures_util::future::try_join;
 use mergeledger_protocol::config::ClusterConfig;
 use mergeledger_types::{
-    AccountId, ActorId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg, ParentState,
-    PaymentId, PaymentSettlements, Scope, Settlement, SettlementAction, StoredOperation,
+    AccountId, Action, ActorId, BlockNumber, Body, Leg, LegacyCheck, Outcome, ParentLeg,
+    ParentState, PaymentId, PaymentSettlements, Scope, Settlement, SettlementAction,
+    StoredOperation,
 };
 
 use super::encoding::{SettlementRecord, derive_settlement_id, hash_key};
@@ -216,7 +217,7 @@ impl LegacyChain {
 struct Scan {
     payment: StoredOperation,
     records: BTreeMap<u32, StoredOperation>,
-    /// An import by a credential with ranges counts only at a lower index.
+    /// A record of a credential with ranges, or without transfers, is kept only at a lower index.
     ranged_end_index: u32,
     is_finished: bool,
 }
@@ -227,21 +228,19 @@ impl Scan {
         Self { payment, records: BTreeMap::new(), ranged_end_index, is_finished: false }
     }
 
-    /// Keeps `stored` if it may count, or may be the cancel of a lost refusal. Each kept record extends
-    /// the scan, so this must bound the forgeries of a credential with ranges.
-    ///
     /// Release 0.5.0 counted a lost settlement that was imported after a restore, and replayed its key.
+    /// Its scan passed every record, such as the cancel of a lost refusal, so this one does too. That is
+    /// bounded unless the record's credential could debit every account.
+    ///
     /// A record only affects the legs whose payees it debits. It was stored, so its credential could
     /// empty those accounts, and gains nothing from a forgery.
     fn add_record(&mut self, index: u32, stored: StoredOperation, import_scope: Option<&Scope>) {
-        let has_ranges = import_scope.is_some_and(Scope::has_ranges);
-        let is_plausible = matches!(stored.operation.body, Body::Cancel)
-            || is_transfer_from_payee(&stored, &self.payment);
-        if has_ranges && !(is_plausible && index < self.ranged_end_index) {
-            return;
-        }
-        if !has_ranges {
+        let is_bounded = import_scope
+            .is_some_and(|scope| scope.has_ranges() || !scope.actions.contains(Action::Transfer));
+        if !is_bounded {
             self.ranged_end_index = index.saturating_add(1 + MAX_RANGED_INDEX_COUNT);
+        } else if index >= self.ranged_end_index {
+            return;
         }
         self.records.insert(index, stored);
     }

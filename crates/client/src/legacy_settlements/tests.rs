@@ -316,7 +316,7 @@ fn list_sparse_indices() -> impl Iterator<Item = u32> {
 
 /// respell-1.
 #[test]
-fn transfers_of_another_tenant_do_not_extend_a_scan() {
+fn transfers_of_another_tenant_extend_a_scan_by_a_bounded_range() {
     let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
     history.import_records(
         create_ranged_scope(66),
@@ -324,7 +324,7 @@ fn transfers_of_another_tenant_do_not_extend_a_scan() {
         &create_transfer_body(66),
     );
     assert_eq!(history.read_list(PAYMENT).settlements, []);
-    assert_eq!(history.1.get(), 2, "the parent, and one range of indices");
+    assert_eq!(history.1.get(), 47, "the parent, 45 ranges with a record, and one without");
 }
 
 /// respell-1.
@@ -373,6 +373,25 @@ fn imported_record_is_listed_only_if_it_is_a_transfer() {
         history.import_records(scope, 0..1, &Body::Cancel);
         assert_eq!(history.read_list(PAYMENT).settlements, []);
     }
+}
+
+#[test]
+fn imported_refund_counts_after_the_transfers_of_another_tenant() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+    history.import_records(create_ranged_scope(66), 0..20, &create_transfer_body(66));
+    history.import_records(Scope::from(Role::Pay), 20..21, &create_transfer_body(HOLDS));
+    assert_eq!(history.read_legs(PAYMENT), [(AccountId(1), 99)]);
+    assert_eq!(history.read_list(PAYMENT).settlements.len(), 1);
+}
+
+/// last-4.
+#[test]
+fn cancels_of_a_credential_without_transfers_extend_a_scan_by_a_bounded_range() {
+    let mut history = FakeHistory::new(&[(1, HOLDS, 100)]);
+    let scope = Scope { actions: "cancel".parse().unwrap(), ..Scope::from(Role::Pay) };
+    history.import_records(scope, list_sparse_indices(), &Body::Cancel);
+    assert_eq!(history.read_list(PAYMENT).settlements, []);
+    assert_eq!(history.1.get(), 47, "the parent, 45 ranges with a record, and one without");
 }
 
 /// copies-1.
