@@ -168,6 +168,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [resends-1](bug-resends-1-resends-after-repeated-stalls.md),
 [rounds-4](bug-rounds-4-one-hop-per-round.md),
 [scopes-16](bug-scopes-16-one-tenant-takes-all-holds.md),
+[sweep-16](bug-sweep-16-upgrade-just-after-a-change-of-voters.md),
+[sweep-17](bug-sweep-17-successor-substitutes-a-slow-leader-late.md),
 [tail-1](bug-tail-1-some-writes-wait-on-idle-nodes.md).
 
 ### Partly fixed
@@ -190,6 +192,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-21](bug-known-21-second-voter-crash-halts.md),
 [known-26](bug-known-26-peer-messages-panic-or-expand.md),
 [known-27](bug-known-27-starting-node-gives-status-to-revoked-certificate.md),
+[last-2](bug-last-2-old-ids-fill-the-spelling-limit.md),
 [leases-1](bug-leases-1-restore-reuses-blocks-of-a-second-generation.md),
 [leases-4](bug-leases-4-expired-admin-declares-a-loss.md),
 [libraries-6](bug-libraries-6-archive-outage-fails-merged-calls.md),
@@ -332,6 +335,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [connectors-16](bug-connectors-16-import-check-memory.md),
 [connectors-17](bug-connectors-17-export-trusts-rows-after-failed-sync.md),
 [connectors-18](bug-connectors-18-empty-indexer-takes-over.md),
+[copies-1](bug-copies-1-cancelled-refusals-hide-an-old-refund.md),
+[copies-2](bug-copies-2-later-run-replaces-the-paid-spellings.md),
+[copies-3](bug-copies-3-second-user-empties-the-copy.md),
+[copies-4](bug-copies-4-repeated-seal-calls-the-archive-complete.md),
 [core-1](bug-core-1-row-clock-freezes-block-time.md),
 [core-2](bug-core-2-long-interval-snapshot-never-finishes.md),
 [digests-1](bug-digests-1-five-rows-needed-follower-holds-watermark.md),
@@ -406,6 +413,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [known-25](bug-known-25-indexers-replace-each-other.md),
 [known-28](bug-known-28-clickhouse-password-in-clear.md),
 [known-29](bug-known-29-bootstrap-does-not-wait.md),
+[last-1](bug-last-1-unwritable-copy-is-skipped.md),
+[last-3](bug-last-3-oversized-id-ends-the-copy.md),
+[last-4](bug-last-4-token-without-transfers-blocks-old-refund.md),
 [lead-4](bug-lead-4-corrupt-seal-is-ignored.md),
 [leaders-1](bug-leaders-1-full-disk-beside-follower-pauses-commits.md),
 [leaders-2](bug-leaders-2-second-credential-holds-limit-at-its-floor.md),

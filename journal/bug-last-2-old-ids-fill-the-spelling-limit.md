@@ -1,6 +1,6 @@
 # last-2: 32 older IDs displace the last paid one, so a rounded ID pays again
 
-Status: fixed
+Status: fixed, except for the middle of over 64 IDs
 
 **Found by** the tester `last` of 0.6.0, a model, in the fix of [copies-2](bug-copies-2-later-run-replaces-the-paid-spellings.md). No release has it.
 
@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** The check kept the first 32 IDs per rounded number, which assumed one file. The copy has many, oldest first.
 
-**Fix.** It keeps the newest 32, and reads the copy before the results. Older ones are forgotten, as when the copy had one file.
+**Fix.** It reads the copy before the results, and keeps the oldest 32 and the newest 32. Only a submitted ID displaces another.
 
-**Test.** `newest_paid_spelling_displaces_the_oldest_of_one_rounded_number` fails without the fix.
+The first fix kept only the newest 32. A model that reviewed it showed that 40 later rows, even invalid ones, then displaced a paid ID, which paid again.
+
+**Tests.** `newest_paid_spelling_displaces_an_older_one_of_one_rounded_number` failed without the first fix, with 40 older IDs; it now has 80. `later_ids_of_one_rounded_number_do_not_displace_the_first_paid_one` fails with only the first fix.

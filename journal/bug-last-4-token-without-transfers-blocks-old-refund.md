@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The bound also applies without that action. Within it, every record now extends the scan, as in 0.5.0. The tester had seen, in random cases, that a tenant's holds or transfers before an imported refund hid that refund.
 
-**Cost.** Any tenant's records in 0.5.0 can lengthen one payment's scan to 46 rounds of lookups.
+**Cost.** Any tenant's records in 0.5.0 can lengthen one payment's scan: to 46 rounds of lookups with the tester's pattern, and to 64 in a reviewer's model of the worst one.
 
 **Tests.** `cancels_of_a_credential_without_transfers_extend_a_scan_by_a_bounded_range` fails without the fix. `imported_refund_counts_after_the_transfers_of_another_tenant` was not run without it.

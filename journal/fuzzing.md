@@ -89,6 +89,8 @@ or for the two new targets of the fixes of findings 10 and 11. The second are of
 | `sequencer_message` | 127 | 15,752 | 29,908 |
 | `snapshot` | 105,161 | 5,806,295 | 6,939 |
 
+A third run of 300 s each, at `fc8a9ffe` and with more idle cores, had no failure either. `backup_object` had 4,939 inputs, `sequencer_message` 14,085, `request_frame` and `peer_frame` 77,000 each, and every other target over 600,000.
+
 ## Limits
 
 - These runs are short, above all for the three targets that start a cluster. Those inject into a

@@ -364,4 +364,4 @@ Another model read these, and did not run them.
 | --- | --- | --- |
 | The simulator's comparison of a state with its checkpoint (sweep-15) | Skips a process that has run with an injected miscomputation. | The former check was wrong. **Slightly weaker:** it skips all shards of that process until it restarts. |
 | `read_files` of the cluster tests | Omits a file that is deleted between the listing and its read. A tail's deletion had failed `failed_verification_causes_the_repair_of_silent_corruption` once. | As strict. The former helper was wrong beside running nodes. |
-| `transfers_of_another_tenant_do_not_extend_a_scan` (respell-1) | Now `*_extend_a_scan_by_a_bounded_range`: 47 lookups instead of 2, and still an empty list. | Unchecked |
+| `transfers_of_another_tenant_do_not_extend_a_scan` (respell-1) | Now `*_extend_a_scan_by_a_bounded_range`: 47 lookups instead of 2, and still an empty list. | As strict. The former expectation was wrong, because it hid a later imported refund. |

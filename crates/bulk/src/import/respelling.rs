@@ -33,8 +33,9 @@ pub(super) const MAX_RESPELLING_COUNT: usize = 1 << 20;
 
 /// The most entries of [`EarlierSpellings`] in memory.
 const MAX_RESIDENT_SPELLING_COUNT: usize = 1 << 18;
-/// Bounds the IDs that are kept for one rounded number. More would be too many legs, or a repeated ID.
-const MAX_ROUNDED_SPELLING_COUNT: usize = 2 * MAX_LEG_COUNT;
+/// Bounds the IDs that are kept for one rounded number: half are the oldest, and half the newest.
+/// In one file, more than either half would be too many legs, or a repeated ID.
+const MAX_ROUNDED_SPELLING_COUNT: usize = 4 * MAX_LEG_COUNT;
 
 /// The IDs of earlier results that no other lookup finds, separated by line breaks.
 /// The keys are the [`hash_folded_id`] of each text that an ID can become.
@@ -52,12 +53,13 @@ impl EarlierSpellings {
                 if OperationId::derive_payment_id(&id).is_err() {
                     continue;
                 }
+                let spelling = (&*id, matches!(row.get_text(3), Some("committed" | "unknown")));
                 if !is_always_looked_up(&id) {
-                    spellings.insert_spelling(&id, &id, usize::MAX)?;
+                    spellings.insert_spelling(&id, spelling, usize::MAX)?;
                 }
                 for number in list_reformatted_numbers(&id) {
                     if fold_id(&number) != fold_id(&id) {
-                        spellings.insert_spelling(&number, &id, MAX_ROUNDED_SPELLING_COUNT)?;
+                        spellings.insert_spelling(&number, spelling, MAX_ROUNDED_SPELLING_COUNT)?;
                     }
                 }
             }
@@ -65,12 +67,24 @@ impl EarlierSpellings {
         Ok(spellings)
     }
 
-    /// Keeps the newest `max_count` IDs for `text`.
-    fn insert_spelling(&mut self, text: &str, id: &str, max_count: usize) -> Result<(), BulkError> {
+    /// With `max_count` IDs for `text`, only a submitted one is added, and replaces the middle one.
+    fn insert_spelling(
+        &mut self,
+        text: &str,
+        (id, is_submitted): (&str, bool),
+        max_count: usize,
+    ) -> Result<(), BulkError> {
         let key = hash_folded_id(text);
         let spellings = self.0.find_value(key)?.unwrap_or_default();
-        let ids = Vec::from_iter(spellings.lines().filter(|it| *it != id).chain([id]));
-        Ok(self.0.insert_value(key, ids[ids.len().saturating_sub(max_count)..].join("\n"))?)
+        let mut ids = Vec::from_iter(spellings.lines());
+        if ids.contains(&id) || ids.len() == max_count && !is_submitted {
+            return Ok(());
+        }
+        if ids.len() == max_count {
+            ids.remove(max_count / 2);
+        }
+        ids.push(id);
+        Ok(self.0.insert_value(key, ids.join("\n"))?)
     }
 
     /// Two numbers that only round to the same value, such as consecutive ones, are not spellings.

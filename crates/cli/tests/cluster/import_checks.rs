@@ -420,9 +420,26 @@ fn check_paid_spelling_after_rows(earlier_rows: &str, total: u64) {
 
 /// last-2.
 #[test]
-fn newest_paid_spelling_displaces_the_oldest_of_one_rounded_number() {
-    let rows = (10..50).map(|suffix| format!("12345678901234500{suffix},mint,2,1,XTS\n"));
-    check_paid_spelling_after_rows(&String::from_iter(rows), 40);
+fn newest_paid_spelling_displaces_an_older_one_of_one_rounded_number() {
+    let rows = (10..90).map(|suffix| format!("12345678901234500{suffix},mint,2,1,XTS\n"));
+    check_paid_spelling_after_rows(&String::from_iter(rows), 80);
+}
+
+/// last-2.
+#[test]
+fn later_ids_of_one_rounded_number_do_not_displace_the_first_paid_one() {
+    for amount in ["1", "x"] {
+        let cluster = start_cluster();
+        cluster.import_accounts([(2, 0)]);
+        let rows = (100..200).map(|it| format!("1234567890123450{it},mint,2,{amount},XTS\n"));
+        let rows = format!("1234567890123451234,mint,2,10,XTS\n{}", String::from_iter(rows));
+        cluster.write_file("p.csv", format!("id,kind,to,amount,asset\n{rows}"));
+        let total = if amount == "1" { 110 } else { 10 };
+        cluster
+            .run_command(&format!("import payments p.csv --expected-total {total} --skip-invalid"));
+        import_equal_payments(&cluster, "1234567890123450000", "");
+        assert_eq!(cluster.export_balances()[&2], total);
+    }
 }
 
 /// last-3.
