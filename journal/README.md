@@ -204,6 +204,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [parsers-1](bug-parsers-1-halt-closes-http2-uploads.md),
 [production-2](bug-production-2-rolling-restart-delays-payments.md),
 [readers-5](bug-readers-5-unconfirmed-import.md),
+[release-1](bug-release-1-copy-with-vacant-seat-replaces-ledger.md),
 [reports-3](bug-reports-3-block-time-stops-beside-down-voter.md),
 [respell-3](bug-respell-3-payroll-stops-in-october.md),
 [respell-4](bug-respell-4-rejected-run-erases-paid-spellings.md),
@@ -537,7 +538,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 [relays-3](bug-relays-3-asset-list-delays-all-payments.md),
 [relays-4](bug-relays-4-sliced-batches-collapse-under-library-timeouts.md),
 [relays-5](bug-relays-5-cancelled-lookups-exceed-the-memory-budget.md),
-[release-1](bug-release-1-copy-with-vacant-seat-replaces-ledger.md),
 [release-2](bug-release-2-upgrade-step-waits-for-stopped-indexer.md),
 [replays-1](bug-replays-1-replayed-suspension-has-no-period.md),
 [replays-2](bug-replays-2-cut-feed-leaves-limits-lifted.md),

@@ -1,6 +1,6 @@
 # release-1: One directory of a copy that ran without a voter replaces the ledger
 
-Status: fixed
+Status: fixed, except for a seat that was vacant before the copy
 
 **Found by** the tester `release` of 0.6.0, a model.
 
@@ -17,6 +17,6 @@ The tester's suggestion disputed every vacancy beside an older disk. That would 
 
 **Cost.** If one of the two remaining voters returns to a disk from before the declaration, or both crash before the second has stored the recovered log, the operator must repeat `node declare-lost`.
 
-**Limit.** A copy of a stopped cluster whose seat was already vacant still equals an old disk beside a current one. No confirmed payment is lost then, but the ledger gets the copy's.
+**Limit.** A copy of a stopped cluster whose seat was already vacant still equals an old disk beside a current one. No confirmed payment is lost then, but the ledger gets the copy's: `known_bug_directory_of_a_copy_of_a_stopped_cluster_with_a_vacant_seat_is_refused`.
 
 **Tests.** `directory_of_a_copy_that_ran_without_a_voter_is_refused` and `repeated_loss_declaration_accepts_a_disk_from_before_the_first` fail without the fix.

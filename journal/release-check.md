@@ -10,7 +10,7 @@ Every tester, reviewer and developer below is a model. [The README](../README.md
 | [14 fuzz targets](fuzzing.md), five minutes each | `fc8a9ffe` | No failure |
 | [The manual](manual-errors.md), and the examples of 0.5.0 | `56dc89b3` | The known errors are corrected. The examples for ClickHouse, systemd and installation from git were not run for it. |
 | [Weakened and intermittent tests](weakened-tests.md) | `93e48351` | Some are restored. flaky-1, weak-2, weak-3 and parts of five other rows remain. |
-| Leads about losses, wrong answers and security: [clients](release-check-clients.md), [operators](release-check-upgrades.md#leads) | `069100bb` | Tried on real processes. Leads 7, 8, 9 and 19 showed a loss or a wrong answer. |
+| Leads about losses, wrong answers and security: [clients](release-check-clients.md), [operators](release-check-upgrades.md#leads) | `069100bb` | Tried on real processes. Leads 7, 8, 9 and 19, and Python's long keys, showed a loss or a wrong answer. |
 
 After `7a21cb80`, the only change of the product is the second fix of [last-2](bug-last-2-old-ids-fill-the-spelling-limit.md), in the import's check.
 
@@ -37,6 +37,6 @@ No run had a safety violation, but a failed run ends before its history is check
 The fixes of the last four had a review, which found one more double payment, and no tester. The fix of that one had neither.
 
 Twelve of these 16 later finds are in two places: the import's recognition of a respelled `id`, and settlements of 0.3.0 or 0.4.0 that were imported into 0.5.0. Both infer from incomplete records whether a payment is a repeat, and each fix has moved the boundary.
-Expect more there. No tester found a loss or a double payment under an unchanged ID in a ledger of 0.6.0 without an operator's mistake.
+Expect more there.
 
 The scripts that reproduce the bugs of 0.5.0 were not rerun as a whole on this code; [their last runs](reproduction-runs.md) are older.

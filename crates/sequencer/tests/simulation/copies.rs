@@ -126,6 +126,28 @@ fn directory_of_a_copy_that_ran_without_a_voter_is_refused() {
     }
 }
 
+/// release-1
+#[test]
+#[should_panic(expected = "a node serves from the directory of a copy")]
+fn known_bug_directory_of_a_copy_of_a_stopped_cluster_with_a_vacant_seat_is_refused() {
+    let [foreign_node, other_node, lost_node] = [0, 1, 2].map(NodeId);
+    let resume_cluster = |cluster: &mut Cluster| {
+        [foreign_node, other_node].into_iter().for_each(|node| cluster.start_process(node));
+        cluster.run_for(from_secs(20));
+    };
+    let mut cluster = Cluster::launch(&create_genesis(3, 3, 2));
+    cluster.crash_machine(lost_node);
+    cluster.wait_for_progress(from_secs(3));
+    cluster.execute_command(foreign_node, AdminCommand::DeclareNodeLost(lost_node)).unwrap();
+    cluster.run_for(from_secs(3));
+    cluster.crash_all_machines();
+    let mut copy = create_copy(&mut cluster);
+    resume_cluster(&mut copy);
+    cluster.replace_disk(foreign_node, copy_disks(&copy).remove(&foreign_node).unwrap());
+    cluster.checker.foreign_node = Some(foreign_node);
+    resume_cluster(&mut cluster);
+}
+
 /// On disk, this equals a copy's directory beside two right ones, so only an operator can tell.
 #[test]
 fn repeated_loss_declaration_accepts_a_disk_from_before_the_first() {
