@@ -89,7 +89,14 @@ Stolen time is from `/proc/stat`, over a whole run with its account creation and
 
 `peak`, `contended` and the gateways show no cost. The nodes' ratio for `national` rose by 7%, and by 12% with gateways, where it had already varied by 9% between the two earlier VMs.
 At 750k/s, each pair of runs had a higher ratio (0.89 to 0.92) than any earlier pair (0.77 to 0.86), but the host also took more from `b4b414db` than from 0.5.0 in each.
-Its own CPU times are no higher than those of `c82b373d` by the medians, on a VM where 0.5.0 was 13 to 15% cheaper. So a cost of about 7% in `national` is possible, and not established: the two commits were not compared directly.
+Its own CPU times are no higher than those of `c82b373d` by the medians, on a VM where 0.5.0 was 13 to 15% cheaper. So a cost of about 7% in `national` is possible, and not established.
+
+A direct comparison of that load, in four alternating pairs, did not settle it. The medians differ by 2%, but two pairs by 7%. No run had a violation, and the last pair was not sustained.
+
+| Commit | CPU-s/M | Write p99, ms | Stolen CPU time, % |
+| --- | --- | --- | --- |
+| `069100bb` | 12.80, 11.73, 11.61, 13.66 | 289, 281, 287, 3,473 | 0.06, 0.02, 0.02, 15.7 |
+| `fc8a9ffe` | 12.58, 12.52, 12.46, 12.66 | 285, 381, 414, 3,490 | 0.02, 0.03, 3.2, 12.7 |
 
 The first run at 750k/s was not sustained: its write p99 was 1.9 s, and its longest commit gap 744 ms. The nodes wrote 300 MB/s, against 477 and 478 in the others. The cause was not traced.
 No load has an archive, imports, revocations or old payments, so these runs measure none of the following costs, except clients-12's pass as part of the total.
