@@ -8,7 +8,7 @@ Status: fixed, except for the middle of over 64 IDs
 
 **Cause.** The check kept the first 32 IDs per rounded number, which assumed one file. The copy has many, oldest first.
 
-**Fix.** It reads the copy before the results, and keeps the oldest 32 and the newest 32. Only a submitted ID displaces another.
+**Fix.** It reads the copy before the results, and keeps the oldest 32 and the newest 32. Only a submitted ID displaces another, but invalid ones count towards the 64.
 
 The first fix kept only the newest 32. A model that reviewed it showed that 40 later rows, even invalid ones, then displaced a paid ID, which paid again.
 

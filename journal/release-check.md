@@ -25,6 +25,11 @@ The aim was 100,000 new seeds each of the plain and wallet runs, and 50,000 with
 
 No run had a safety violation, but a failed run ends before its history is checked. Random runs revoke no credential.
 
+## CI
+
+The full CI did not pass twice in a row. A run at `93e48351`, beside other work, had two failures: a race in a test's helper, now fixed, and `test_memory_is_constant_under_overload_once_the_caches_are_full`, which is unchanged ([memory-1](bug-memory-1-resident-memory-exceeds-its-bounds.md)).
+A run at `fc8a9ffe` failed [one test whose trigger was probably at its threshold](replaced-tests.md#the-slow-cluster-that-was-not-slow).
+
 ## Testing has not converged
 
 | Testers | Finds | Caused by the fixes under test, or left by them |
@@ -34,7 +39,7 @@ No run had a safety violation, but a failed run ends before its history is check
 | Of their fixes: [`copies`](release-check-last-fixes.md) | 4 | 3 |
 | Of those: [`last`](release-check-last-fixes.md) | 4 | 4 |
 
-The fixes of the last four had a review, which found one more double payment, and no tester. The fix of that one had neither.
+The fixes of the last four had a review, which found one more double payment, and no tester. The fix of that one was only read.
 
 Twelve of these 16 later finds are in two places: the import's recognition of a respelled `id`, and settlements of 0.3.0 or 0.4.0 that were imported into 0.5.0. Both infer from incomplete records whether a payment is a repeat, and each fix has moved the boundary.
 Expect more there.

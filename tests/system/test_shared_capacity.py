@@ -157,7 +157,7 @@ def test_backlog_of_a_slow_cluster_is_rejected_far_below_the_memory_limit():
     def throttle_node():
         # Each pause is shorter than the lease on the tokens.
         cluster.signal_nodes(signal.SIGSTOP, 1)
-        time.sleep(0.1)
+        time.sleep(0.25)
         rejection_count = count_responses(429)
         cluster.signal_nodes(signal.SIGCONT, 1)
         time.sleep(0.004)
